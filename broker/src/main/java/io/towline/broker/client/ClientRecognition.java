@@ -264,10 +264,11 @@ public final class ClientRecognition {
         && handshake.software != Software.JAVA;
   }
 
-  /** Whether the client repeats a listing's lost request at the same broker for up to a minute. */
-  public static boolean retriesListings(Connection connection) {
+  /** Whether the client's admin API sends every listing to all the brokers that it knows. */
+  public static boolean listsFromAllBrokers(Connection connection) {
     Handshake handshake = connection.attributes().attr(HANDSHAKE).get();
-    return handshake != null && handshake.software == Software.JAVA;
+    return handshake != null
+        && (handshake.software == Software.JAVA || handshake.software == Software.LIBRDKAFKA);
   }
 
   /** Whether the first batch of {@code request}, before its append, has {@code leaderEpoch}. */

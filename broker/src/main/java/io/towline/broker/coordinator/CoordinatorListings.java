@@ -50,9 +50,10 @@ import org.jspecify.annotations.Nullable;
  * client id without them.
  *
  * <p>A returned coordinator may be unknown to the client, so its predecessor lists its partitions
- * too. The coordinator omits those whose delegation the predecessor accepts during the request. See
- * listing-overlap.md and listing-delegation.md in journal/decisions/coordinators. Confined to
- * {@code scheduler}; any thread may call the public methods.
+ * too. If the client always asks every broker, the coordinator omits those whose delegation the
+ * predecessor accepts during the request. See listing-overlap.md and listing-delegation.md in
+ * journal/decisions/coordinators. Confined to {@code scheduler}; any thread may call the public
+ * methods.
  *
  * @param <S> the state of one partition
  */
@@ -64,11 +65,9 @@ public final class CoordinatorListings<S extends Shard> {
   /**
    * The sender of a listing, with the hash of its client id.
    *
-   * @param needsCoordinator whether each coordinator must list its own entries
-   * @param retriesRequests whether a response that this broker has sent may be requested again
+   * @param allowsDelegation whether another broker may list a coordinator's entries in its place
    */
-  private record Client(
-      int hash, IntPredicate isUnknownBroker, boolean needsCoordinator, boolean retriesRequests) {}
+  private record Client(int hash, IntPredicate isUnknownBroker, boolean allowsDelegation) {}
 
   private final Coordinator<S> coordinator;
   private final LocalBroker broker;
@@ -120,8 +119,7 @@ public final class CoordinatorListings<S extends Shard> {
         new Client(
             Math.floorMod(Objects.hashCode(exchange.clientId()), CLIENT_HASH_BOUND),
             usesCachedList ? BrokerLists.selectOmittedIds(exchange.connection()) : _ -> false,
-            needsCoordinator,
-            ClientRecognition.retriesListings(exchange.connection()));
+            !needsCoordinator && ClientRecognition.listsFromAllBrokers(exchange.connection()));
     return waitForMetadata().thenComposeAsync(_ -> listShare(client, query), scheduler);
   }
 
@@ -159,8 +157,8 @@ public final class CoordinatorListings<S extends Shard> {
     // A client can lack an established broker if that has joined before the topic's creation.
     IntPredicate isRequired =
         index ->
-            history.hasAccepted(client.hash(), index, nowMs)
-                || moves.findDelegate(index, nowMs).stream().anyMatch(client.isUnknownBroker());
+            (client.allowsDelegation() && history.hasAccepted(client.hash(), index, nowMs))
+                || moves.findPredecessor(index, nowMs).stream().anyMatch(client.isUnknownBroker());
     CoordinatorMoves.Selection selection =
         moves.selectPartitions(client.isUnknownBroker(), isRequired, nowMs);
     var listedIndexes = new HashSet<Integer>();
@@ -185,40 +183,26 @@ public final class CoordinatorListings<S extends Shard> {
     List<Integer> ledIndexes = selection.indexesByLeader().getOrDefault(broker.getId(), List.of());
     listedIndexes.addAll(ledIndexes);
     history.recordRequest(client.hash(), listedIndexes, selection.partitionCount(), nowMs);
-    CompletableFuture<List<Integer>> keptIndexes = delegatePartitions(client, ledIndexes, query);
     shares.add(
-        keptIndexes.thenCompose(indexes -> coordinator.collectAll(indexes, query.localEntries())));
+        delegatePartitions(client, ledIndexes, query)
+            .thenCompose(indexes -> coordinator.collectAll(indexes, query.localEntries())));
     return Responses.mapAll(shares, share -> share)
-        .thenApplyAsync(
-            entries -> {
-              if (!client.retriesRequests()
-                  && !moves.hasRecentlyReturned(broker.getId(), scheduler.getNowMs())) {
-                history.recordResponse(client.hash(), keptIndexes.join());
-              }
-              return entries.stream().flatMap(List::stream).toList();
-            },
-            scheduler);
+        .thenApply(entries -> entries.stream().flatMap(List::stream).toList());
   }
 
-  /**
-   * Returns those of {@code ledIndexes} that this broker must list itself. A delegate lists a
-   * partition for the overlap period, so a delegation continues until the client id is idle.
-   */
+  /** Returns those of {@code ledIndexes} that this broker must list itself. */
   private <T, R extends Response> CompletableFuture<List<Integer>> delegatePartitions(
       Client client, List<Integer> ledIndexes, ListingQuery<S, T, R> query) {
     long nowMs = scheduler.getNowMs();
-    boolean hasReturned = moves.hasRecentlyReturned(broker.getId(), nowMs);
     Map<Integer, List<ListingDelegation>> delegationsByBroker = new TreeMap<>();
     for (int index : ledIndexes) {
-      if (!client.needsCoordinator()
-          && (hasReturned || history.hasDelegated(client.hash(), index, nowMs))
-          && !history.hasAccepted(client.hash(), index, nowMs)) {
+      if (client.allowsDelegation() && !history.hasAccepted(client.hash(), index, nowMs)) {
         moves.findDelegate(index, nowMs).stream()
             .filter(id -> knowsSelectors(id) && !client.isUnknownBroker().test(id))
             .forEach(id ->
                 delegationsByBroker
                     .computeIfAbsent(id, _ -> new ArrayList<>())
-                    .add(history.createDelegation(client.hash(), index)));
+                    .add(new ListingDelegation(client.hash(), index)));
       }
     }
     return Responses.mapAll(

@@ -87,8 +87,13 @@ final class CoordinatorMoves {
         && returnTimesMs.getOrDefault(brokerId, Long.MIN_VALUE) <= nowMs - BrokerLists.MAX_AGE_MS;
   }
 
-  /** Returns the previous leader of partition {@code index}, if it is established. */
+  /** Returns the predecessor for partition {@code index}, only while this broker may be unknown. */
   synchronized OptionalInt findDelegate(int index, long nowMs) {
+    return hasRecentlyReturned(localId, nowMs) ? findPredecessor(index, nowMs) : OptionalInt.empty();
+  }
+
+  /** Returns the previous leader of partition {@code index}, if it is established. */
+  synchronized OptionalInt findPredecessor(int index, long nowMs) {
     int predecessorId = predecessorIds.getOrDefault(index, UNKNOWN_LEADER);
     return isEstablished(predecessorId, nowMs)
         ? OptionalInt.of(predecessorId)

@@ -18,37 +18,21 @@ final class ListingHistory {
 
   static final int MAX_CLIENT_COUNT = 1_000;
 
+  private static final long NO_OMISSION = Long.MIN_VALUE;
+
   /** The listings of one client id since it was last idle for the overlap period. */
   private static final class Listings {
     /** By partition index, the time of the latest omission. */
     final long[] omissionTimesMs;
 
-    /** By partition index, {@code requestCount} after the latest omission. */
-    final int[] omissionRequestCounts;
-
-    /** By partition index, {@code responseCount} after the latest response with its entries. */
-    final int[] inclusionResponseCounts;
-
-    /** By partition index, the time at which another broker last accepted its delegation. */
-    final Map<Integer, Long> delegationTimesMs = new HashMap<>();
-
     /** By partition index, the time at which this broker last accepted its delegation. */
     final Map<Integer, Long> acceptanceTimesMs = new HashMap<>();
 
     long timeMs;
-    int requestCount;
-    int responseCount;
 
     Listings(int partitionCount) {
       omissionTimesMs = new long[partitionCount];
-      Arrays.fill(omissionTimesMs, Long.MIN_VALUE);
-      omissionRequestCounts = new int[partitionCount];
-      inclusionResponseCounts = new int[partitionCount];
-    }
-
-    void recordOmission(int index, long nowMs) {
-      omissionTimesMs[index] = nowMs;
-      omissionRequestCounts[index] = requestCount;
+      Arrays.fill(omissionTimesMs, NO_OMISSION);
     }
   }
 
@@ -68,22 +52,10 @@ final class ListingHistory {
       return;
     }
     Listings listings = renewListings(clientHash, partitionCount, nowMs);
-    listings.requestCount++;
     for (int index = 0; index < partitionCount; index++) {
       if (!listedIndexes.contains(index)) {
-        listings.recordOmission(index, nowMs);
+        listings.omissionTimesMs[index] = nowMs;
       }
-    }
-  }
-
-  /** Counts a successful response that has the partitions {@code ledIndexes}. */
-  void recordResponse(int clientHash, Collection<Integer> ledIndexes) {
-    Listings listings = listingsByClient.get(clientHash);
-    if (listings != null) {
-      listings.responseCount++;
-      ledIndexes.stream()
-          .filter(index -> index < listings.inclusionResponseCounts.length)
-          .forEach(index -> listings.inclusionResponseCounts[index] = listings.responseCount);
     }
   }
 
@@ -102,31 +74,16 @@ final class ListingHistory {
                 nowMs));
   }
 
-  ListingDelegation createDelegation(int clientHash, int index) {
-    Listings listings = listingsByClient.get(clientHash);
-    return new ListingDelegation(
-        clientHash,
-        index,
-        listings == null || index >= listings.inclusionResponseCounts.length
-            ? 0
-            : listings.inclusionResponseCounts[index]);
-  }
-
   /** Another broker has accepted {@code delegation}, so this one omits its partition. */
   void recordDelegation(ListingDelegation delegation, int partitionCount, long nowMs) {
     Listings listings = renewListings(delegation.clientHash(), partitionCount, nowMs);
-    listings.recordOmission(delegation.partitionIndex(), nowMs);
-    listings.delegationTimesMs.put(delegation.partitionIndex(), nowMs);
-  }
-
-  boolean hasDelegated(int clientHash, int index, long nowMs) {
-    Listings listings = listingsByClient.get(clientHash);
-    return listings != null && isRecent(listings.delegationTimesMs, index, nowMs);
+    listings.omissionTimesMs[delegation.partitionIndex()] = nowMs;
   }
 
   /**
    * Obliges this broker to list the partition to the client id for the overlap period. It refuses
-   * if a running listing may have asked it in vain, unless the sender has answered as many.
+   * if a running listing may lack the partition. The refusal lasts until the id is idle, since an
+   * obligation would prolong the duplicates that the id has already received.
    */
   boolean acceptDelegation(ListingDelegation delegation, int partitionCount, long nowMs) {
     int index = delegation.partitionIndex();
@@ -135,10 +92,7 @@ final class ListingHistory {
     }
     Listings listings = renewListings(delegation.clientHash(), partitionCount, nowMs);
     boolean isAccepted =
-        !isRecent(unknownUntilMs, nowMs)
-            && (!isRecent(listings.omissionTimesMs[index], nowMs)
-                || (delegation.responseCount() > 0
-                    && delegation.responseCount() == listings.omissionRequestCounts[index]));
+        !isRecent(unknownUntilMs, nowMs) && listings.omissionTimesMs[index] == NO_OMISSION;
     if (isAccepted) {
       listings.acceptanceTimesMs.put(index, nowMs);
     }

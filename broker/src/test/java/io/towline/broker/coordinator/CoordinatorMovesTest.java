@@ -96,15 +96,27 @@ class CoordinatorMovesTest {
 
   @Test
   void delegatesOnlyToAPredecessorThatEveryBrokerListHas() {
-    assertThat(moves.findDelegate(0, 0)).isEmpty();
+    assertThat(moves.findPredecessor(0, 0)).isEmpty();
     electLeaders(3);
-    assertThat(moves.findDelegate(0, 0)).hasValue(2);
+    assertThat(moves.findPredecessor(0, 0)).hasValue(2);
 
     registerBroker(2);
     moves.applyImage(buildImage(), 0);
 
-    assertThat(moves.findDelegate(0, BrokerLists.MAX_AGE_MS - 1)).isEmpty();
-    assertThat(moves.findDelegate(0, BrokerLists.MAX_AGE_MS)).hasValue(2);
+    assertThat(moves.findPredecessor(0, BrokerLists.MAX_AGE_MS - 1)).isEmpty();
+    assertThat(moves.findPredecessor(0, BrokerLists.MAX_AGE_MS)).hasValue(2);
+  }
+
+  @Test
+  void delegatesOnlyForOneOverlapPeriodAfterItsReturn() {
+    electLeaders(1);
+    assertThat(moves.findDelegate(0, 0)).isEmpty();
+
+    registerBroker(1);
+    moves.applyImage(buildImage(), 0);
+
+    assertThat(moves.findDelegate(0, OVERLAP_MS - 1)).hasValue(2);
+    assertThat(moves.findDelegate(0, OVERLAP_MS)).isEmpty();
   }
 
   private Map<Integer, List<Integer>> selectPartitions(long nowMs) {

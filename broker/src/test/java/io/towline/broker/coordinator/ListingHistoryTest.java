@@ -2,7 +2,6 @@ package io.towline.broker.coordinator;
 
 import static io.towline.broker.coordinator.ListingHistory.OVERLAP_MS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.extension.ListingDelegation;
 import java.util.List;
@@ -23,39 +22,30 @@ class ListingHistoryTest {
     assertThat(delegate.hasAccepted(CLIENT_HASH, 0, OVERLAP_MS)).isFalse();
     assertThat(delegate.hasAccepted(CLIENT_HASH + 1, 0, 0)).isFalse();
     assertThat(coordinator.mayBeOmitted(CLIENT_HASH, 0, OVERLAP_MS - 1)).isTrue();
-    assertThat(coordinator.hasDelegated(CLIENT_HASH, 0, OVERLAP_MS - 1)).isTrue();
-    assertThat(coordinator.hasDelegated(CLIENT_HASH, 0, OVERLAP_MS)).isFalse();
   }
 
   @Test
-  void acceptsAfterListingsThatBothBrokersHaveAnswered() {
-    for (int count = 0; count < 3; count++) {
-      askDelegate();
-      askCoordinator();
-    }
+  void acceptsAfterAResponseWithThePartition() {
+    delegate.recordRequest(CLIENT_HASH, List.of(0), 1, 0);
 
     assertThat(delegatePartition(1_000)).isTrue();
   }
 
   @Test
-  void refusesWhileAListingMayHaveAskedOnlyTheDelegate() {
-    askDelegate();
-    askCoordinator();
+  void refusesAfterAnOmissionUntilTheIdIsIdle() {
     askDelegate();
 
     assertThat(delegatePartition(OVERLAP_MS - 1)).isFalse();
-    assertThat(delegatePartition(OVERLAP_MS)).isTrue();
+    assertThat(delegatePartition(OVERLAP_MS)).isFalse();
+    assertThat(delegatePartition(2 * OVERLAP_MS)).isTrue();
   }
 
-  // Expected to fail: journal/bugs/transactions/T-022-inexact-listings.md
   @Test
   void refusesIfAnotherClientWithTheIdHasAskedOnlyTheCoordinator() {
-    askCoordinator();
+    coordinator.recordRequest(CLIENT_HASH, List.of(0), 1, 0);
     askDelegate();
 
-    boolean isAccepted = delegatePartition(1_000);
-
-    assertThatThrownBy(() -> assertThat(isAccepted).isFalse()).isInstanceOf(AssertionError.class);
+    assertThat(delegatePartition(1_000)).isFalse();
   }
 
   @Test
@@ -72,20 +62,15 @@ class ListingHistoryTest {
 
   @Test
   void refusesAPartitionThatTheTopicLacks() {
-    assertThat(delegate.acceptDelegation(new ListingDelegation(CLIENT_HASH, 1, 0), 1, 0)).isFalse();
+    assertThat(delegate.acceptDelegation(new ListingDelegation(CLIENT_HASH, 1), 1, 0)).isFalse();
   }
 
   private void askDelegate() {
     delegate.recordRequest(CLIENT_HASH, List.of(), 1, 0);
   }
 
-  private void askCoordinator() {
-    coordinator.recordRequest(CLIENT_HASH, List.of(0), 1, 0);
-    coordinator.recordResponse(CLIENT_HASH, List.of(0));
-  }
-
   private boolean delegatePartition(long nowMs) {
-    String state = coordinator.createDelegation(CLIENT_HASH, 0).encode();
+    String state = new ListingDelegation(CLIENT_HASH, 0).encode();
     ListingDelegation delegation = ListingDelegation.decodeAll(List.of(state)).getFirst();
     boolean isAccepted = delegate.acceptDelegation(delegation, 1, nowMs);
     if (isAccepted) {

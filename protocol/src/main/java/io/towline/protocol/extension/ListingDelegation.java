@@ -11,20 +11,18 @@ import java.util.regex.Pattern;
  * state. An earlier release finds no entry in such a state, and so refuses.
  *
  * @param clientHash the hash of the id of the client whose listing the request serves
- * @param responseCount the sender's responses to that id, up to the last one that had the partition
- *     before the sender's return; 0 if none
  */
-public record ListingDelegation(int clientHash, int partitionIndex, int responseCount) {
+public record ListingDelegation(int clientHash, int partitionIndex) {
   private static final String PREFIX = ListingSelectors.PREFIX + "delegation-";
   private static final Pattern STATE =
-      Pattern.compile(PREFIX + "([0-9]{1,9})-([0-9]{1,9})-([0-9]{1,9})");
+      Pattern.compile(PREFIX + "([0-9]{1,9})-([0-9]{1,9})");
 
   public static List<ListingDelegation> decodeAll(List<String> states) {
     return states.stream().flatMap(state -> decode(state).stream()).distinct().toList();
   }
 
   public String encode() {
-    return PREFIX + clientHash + "-" + partitionIndex + "-" + responseCount;
+    return PREFIX + clientHash + "-" + partitionIndex;
   }
 
   private static Optional<ListingDelegation> decode(String state) {
@@ -33,8 +31,7 @@ public record ListingDelegation(int clientHash, int partitionIndex, int response
         ? Optional.of(
             new ListingDelegation(
                 Integer.parseInt(matcher.group(1)),
-                Integer.parseInt(matcher.group(2)),
-                Integer.parseInt(matcher.group(3))))
+                Integer.parseInt(matcher.group(2))))
         : Optional.empty();
   }
 }

@@ -149,6 +149,8 @@ class GroupReadTest {
             String clientId = "lister-" + System.nanoTime();
             returned.setClientId(clientId);
             delegate.setClientId(clientId);
+            sendSoftwareName(returned, "librdkafka");
+            sendSoftwareName(delegate, "librdkafka");
             var ids = new ArrayList<String>();
             if (!addListedIds(returned, topic, ids)
                 || !ids.isEmpty()
@@ -176,9 +178,7 @@ class GroupReadTest {
       var listedIds = new ArrayList<String>();
       for (int brokerId : List.of(101, 102)) {
         listIdsOf(cluster, GroupCoordinator.TOPIC, brokerId, 103);
-        cluster.waitUntil(
-            "a listing as librdkafka",
-            () -> addIdsAsLibrdkafka(cluster.getNode(brokerId), listedIds));
+        addIdsAsLibrdkafka(cluster, listedIds, brokerId);
       }
       assertThat(listedIds).containsAll(ids);
     }
@@ -192,8 +192,22 @@ class GroupReadTest {
       listIdsOf(cluster, GroupCoordinator.TOPIC, 101, 102, 103);
       pauseAndElectThirdBroker(cluster);
       assertDelegation(cluster, GroupCoordinator.TOPIC, 103, 101, ids);
-      assertThat(listIdsOf(cluster, GroupCoordinator.TOPIC, 101, 102, 103)).hasSameElementsAs(ids);
       assertThat(listIdsOf(cluster, GroupCoordinator.TOPIC, 101, 102)).hasSameElementsAs(ids);
+
+      // kafka-python can ask a single broker for its groups.
+      try (var connection = new WireConnection(cluster.getNode(103))) {
+        connection.setClientId("exporter");
+        sendSoftwareName(connection, "kafka-python");
+        var exportedIds = new ArrayList<String>();
+        addGroupIds(cluster, exportedIds, connection);
+        assertThat(exportedIds).containsExactlyInAnyOrderElementsOf(ids);
+      }
+
+      List<String> listedIds = listIdsOf(cluster, GroupCoordinator.TOPIC, 101, 102, 103);
+      assertThat(listedIds).hasSameElementsAs(ids);
+      // Expected to fail: journal/bugs/transactions/T-022-inexact-listings.md
+      assertThatThrownBy(() -> assertThat(listedIds).doesNotHaveDuplicates())
+          .isInstanceOf(AssertionError.class);
 
       cluster.getNode(101).terminate();
       cluster.waitUntil(
@@ -210,10 +224,13 @@ class GroupReadTest {
   void listsGroupsToAListingThatReachesTheirCoordinatorOnlyAfterItsReturn() throws Exception {
     try (Cluster cluster = describeCluster().start()) {
       List<String> ids = createGroups(cluster);
-      List<String> listedIds = listIdsOf(cluster, GroupCoordinator.TOPIC, 101, 102);
+      var listedIds = new ArrayList<String>();
+      // Another client with the same id has asked only the coordinator.
+      addIdsAsLibrdkafka(cluster, new ArrayList<>(), 103);
+      addIdsAsLibrdkafka(cluster, listedIds, 101, 102);
       pauseAndElectThirdBroker(cluster);
 
-      listedIds.addAll(listIdsOf(cluster, GroupCoordinator.TOPIC, 103));
+      addIdsAsLibrdkafka(cluster, listedIds, 103);
 
       assertThat(listedIds).containsAll(ids);
     }
@@ -548,10 +565,16 @@ class GroupReadTest {
     cluster.waitUntilBrokersCaughtUp();
   }
 
-  private static boolean addIdsAsLibrdkafka(Node broker, List<String> ids) throws IOException {
-    try (var connection = new WireConnection(broker)) {
-      sendSoftwareName(connection, "librdkafka");
-      return addGroupIds(connection, ids);
+  private static void addIdsAsLibrdkafka(Cluster cluster, List<String> ids, int... brokerIds) {
+    for (int brokerId : brokerIds) {
+      cluster.waitUntil(
+          "a listing as librdkafka by broker " + brokerId,
+          () -> {
+            try (var connection = new WireConnection(cluster.getNode(brokerId))) {
+              sendSoftwareName(connection, "librdkafka");
+              return addGroupIds(connection, ids);
+            }
+          });
     }
   }
 
