@@ -27,7 +27,7 @@
 - **No protocol between brokers is exact.** In a rolling restart, brokers F and S return one after the other. Three clients share an id: X knows only F, Z only S, and Y both. F cannot tell Y's request
   from X's, even if it knows of every request to S, since Z may have sent that one. The same holds for S. X needs an entry from F and Z needs it from S, so Y gets it twice.
 - **Attempt:** in 0.4.0, F [claimed the partitions](../../decisions/coordinators/listing-claims.md) and S omitted them. That caused [T-147](T-147-listing-lacks-a-coordinator.md).
-- **Fix of the duplicates after one broker's return:** without the claims, [they reached every client](../../decisions/coordinators/listing-overlap.md). The returned coordinator now [delegates its listing](../../decisions/coordinators/listing-delegation.md), and that page has the cost.
+- **Fix of the duplicates after one broker's return, for new Java and librdkafka clients:** without the claims, [they reached every client](../../decisions/coordinators/listing-overlap.md). The returned coordinator now [delegates its listing](../../decisions/coordinators/listing-delegation.md), and that page has the cost.
   Tests: `ListingHistoryTest`, and in `GroupReadTest`, `listsEachTransactionOnceAfterAMove`, `listsEveryGroupAfterAPauseWhetherOrNotTheClientKnowsTheBroker` and `listsGroupsToAListingThatReachesTheirCoordinatorOnlyAfterItsReturn`.
-- **State:** the duplicates of a rolling restart and of an id that lists across a move are open, and so is the omission that the delegation's page describes.
-- **Expected to fail:** `ListingHistoryTest.refusesIfAnotherClientWithTheIdHasAskedOnlyTheCoordinator`, and the check for duplicates in `GroupReadTest.listsIdsThatMoveBetweenTheRequestsOfASlowListing`.
+- **State:** duplicates are open in a rolling restart, for an id that lists across a move or a return, and after any return for [a client that may ask a single broker](T-750-delegation-omits-own-groups.md).
+- **Expected to fail:** the checks for duplicates in `GroupReadTest`'s `listsIdsThatMoveBetweenTheRequestsOfASlowListing` and `listsEveryGroupAfterAPauseWhetherOrNotTheClientKnowsTheBroker`.

@@ -1,6 +1,6 @@
 # A listing never omits an entry
 
-[A later decision](listing-delegation.md) removes the duplicates after a single broker's return.
+[A later decision](listing-delegation.md) spares new Java and librdkafka clients the duplicates after a single broker's return.
 
 ## Problem
 
