@@ -9,6 +9,7 @@
 - **Of the same kind:** a leader that had not seen the election skipped those records once its log had grown past the position. After two alternating unclean elections, the returned first leader delivered only the last 50 of its 100 records.
   A restart also repeated the accepted records above a locked one. Each write now [stores the log's epochs](../../decisions/coordinators/share-log-epochs.md), which that page's cost covers.
   Tests: `FormerLogsTest`, `ShareStateTest`, and in `ShareLeaderStateTest`, `deliversTheRecordsThatReplaceLostOnesAfterARestart`, `deliversTheRecordsOfALogThatASecondUncleanElectionRestores` and `keepsTheAcknowledgementsOfRecordsThatSurviveAnUncleanElection`.
+- **A position at the log's start** had no epochs ([T-751](T-751-position-at-log-start.md)).
 - **Open: a reset that no fetch has followed.** Only a leader knows the log's epochs, so such a position still needs a leader that has seen the election. The reset's own epoch is no evidence: it comes from the share coordinator's metadata,
   which can lag behind a clean election. Trusting it would undo a valid reset, and repeat confirmed records in a cluster that has lost none. An exact reset would have to ask the leader, and fail while the partition is offline. That was not built.
   Expected to fail: `ShareLeaderStateTest.deliversTheRecordsBelowAResetThatPrecedesAnUncleanElectionAndARestart`.

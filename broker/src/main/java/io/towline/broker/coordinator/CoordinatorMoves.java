@@ -89,7 +89,9 @@ final class CoordinatorMoves {
 
   /** Returns the predecessor for partition {@code index}, only while this broker may be unknown. */
   synchronized OptionalInt findDelegate(int index, long nowMs) {
-    return hasRecentlyReturned(localId, nowMs) ? findPredecessor(index, nowMs) : OptionalInt.empty();
+    return hasRecentlyReturned(localId, nowMs)
+        ? findPredecessor(index, nowMs)
+        : OptionalInt.empty();
   }
 
   /** Returns the previous leader of partition {@code index}, if it is established. */

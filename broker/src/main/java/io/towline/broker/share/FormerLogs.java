@@ -86,9 +86,15 @@ final class FormerLogs {
         : OptionalLong.empty();
   }
 
-  /** Returns the latest epochs of the records below {@code endOffset}. */
+  /**
+   * Returns the latest epochs of the records below {@code endOffset}. If all of those are deleted,
+   * the log's first epoch is an upper bound of theirs.
+   */
   static ShareLogEpochs describeEpochs(EpochCache history, long endOffset) {
     List<EpochCache.Entry> entries = history.truncateFromEnd(endOffset).entries();
+    if (entries.isEmpty() && endOffset > 0 && !history.entries().isEmpty()) {
+      entries = List.of(new EpochCache.Entry(history.entries().getFirst().epoch(), endOffset));
+    }
     return new ShareLogEpochs(
         entries.stream()
             .skip(Math.max(0, entries.size() - ShareLogEpochs.MAX_EPOCH_COUNT))

@@ -1,6 +1,7 @@
 package io.towline.broker.share;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.extension.ShareLogEpochs;
 import io.towline.storage.EpochCache;
@@ -56,6 +57,32 @@ class FormerLogsTest {
 
     assertThat(FormerLogs.findCommonEnd(EpochCache.EMPTY.assign(7, 50), 60, stored)).isEqualTo(3);
     assertThat(FormerLogs.findCommonEnd(EpochCache.EMPTY, 60, stored)).isEqualTo(3);
+  }
+
+  @Test
+  void findsALossBelowAPositionAtTheLogStart() {
+    EpochCache purged = createHistory(List.of(0, 0, 1, 1)).assign(2, 4).truncateFromStart(4);
+
+    ShareLogEpochs stored = FormerLogs.describeEpochs(purged, 4);
+
+    assertThat(stored.coversOffsetsBelow(4)).isTrue();
+    assertThat(FormerLogs.findCommonEnd(createHistory(List.of(0, 0, 3, 3, 3)), 5, stored))
+        .isEqualTo(2);
+    // This replica has lost no record, and has seen neither the deletion nor epoch 2.
+    assertThat(FormerLogs.findCommonEnd(createHistory(List.of(0, 0, 1, 1, 3)), 5, stored))
+        .isEqualTo(4);
+  }
+
+  // Expected to fail: journal/bugs/transactions/T-751-position-at-log-start.md
+  @Test
+  void findsThatAnOlderLogHasReplacedDeletedRecords() {
+    EpochCache purged = createHistory(List.of(0, 0, 1, 1)).truncateFromStart(4);
+    ShareLogEpochs stored = FormerLogs.describeEpochs(purged, 4);
+
+    long commonEndOffset = FormerLogs.findCommonEnd(createHistory(List.of(0, 0, 0, 0)), 4, stored);
+
+    assertThatThrownBy(() -> assertThat(commonEndOffset).isEqualTo(2))
+        .isInstanceOf(AssertionError.class);
   }
 
   private static EpochCache createHistory(List<Integer> epochs) {

@@ -14,8 +14,7 @@ import java.util.regex.Pattern;
  */
 public record ListingDelegation(int clientHash, int partitionIndex) {
   private static final String PREFIX = ListingSelectors.PREFIX + "delegation-";
-  private static final Pattern STATE =
-      Pattern.compile(PREFIX + "([0-9]{1,9})-([0-9]{1,9})");
+  private static final Pattern STATE = Pattern.compile(PREFIX + "([0-9]{1,9})-([0-9]{1,9})");
 
   public static List<ListingDelegation> decodeAll(List<String> states) {
     return states.stream().flatMap(state -> decode(state).stream()).distinct().toList();
@@ -30,8 +29,7 @@ public record ListingDelegation(int clientHash, int partitionIndex) {
     return matcher.matches()
         ? Optional.of(
             new ListingDelegation(
-                Integer.parseInt(matcher.group(1)),
-                Integer.parseInt(matcher.group(2))))
+                Integer.parseInt(matcher.group(1)), Integer.parseInt(matcher.group(2))))
         : Optional.empty();
   }
 }

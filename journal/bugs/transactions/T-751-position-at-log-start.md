@@ -1,0 +1,10 @@
+# T-751: a share group at the log's start skips the records that replace lost ones
+
+- **Found by:** an independent test of [T-385](T-385-position-in-former-log.md)'s fix.
+- **Symptom:** retention or DeleteRecords emptied a partition at offset 10, and the group moved there. After an unclean election of a replica that ended at 5, new records and a restart, the group never got offsets 5 to 9.
+- **Cause:** the log had no epoch below the position, so the write had none, and it cleared the stored ones.
+- **Fix:** such a write has the log's first epoch, as an upper bound of the deleted records' epochs. A log with a later epoch below the position has replaced them.
+- **Open:** the bound does not show that an election has restored a diverged log whose epochs are all older. That takes two alternating unclean elections with the deletion between them.
+  The deleted records' epochs are gone with them. Expected to fail: `FormerLogsTest.findsThatAnOlderLogHasReplacedDeletedRecords`.
+- **Cost:** one write when a leader first loads such a state.
+- **Test:** `FormerLogsTest.findsALossBelowAPositionAtTheLogStart`.
