@@ -1,6 +1,7 @@
 # Independent test of listing delegation, share log epochs and abandoned changes
 
-An independent test ran build 187d8c as separate processes, with one controller and up to three brokers. It covers 03ab19c94, 1fccd27ba, 84f655f72 and 8630755e6, and has two finds.
+An independent test ran build 187d8c as separate processes, with one controller and up to three brokers. It covers 03ab19c94, 1fccd27ba, 84f655f72 and 8630755e6, and has two finds:
+[T-750](../bugs/transactions/T-750-delegation-omits-own-groups.md) and [T-751](../bugs/transactions/T-751-position-at-log-start.md).
 
 ## Find 1: a delegation does not end while its client id keeps listing
 

@@ -134,6 +134,17 @@ class GroupReadTest {
       cluster.getNode(101).start();
       cluster.waitUntilServing();
       electCoordinator(cluster, TransactionCoordinator.TOPIC, List.of(101, 102, 103));
+      // A delegation that times out leaves duplicates. Each lister has a new client id.
+      cluster.waitUntil(
+          "a listing without duplicates",
+          () -> {
+            try (Admin lister =
+                Admin.create(Map.of("bootstrap.servers", cluster.getBootstrapServers()))) {
+              var listings = lister.listTransactions().all().get();
+              assertThat(listings).map(TransactionListing::transactionalId).hasSameElementsAs(ids);
+              return listings.size() == ids.size();
+            }
+          });
       assertDelegation(cluster, TransactionCoordinator.TOPIC, 101, 102, ids);
     }
   }
