@@ -59,5 +59,5 @@ By reading, no test covers the change of `isResponseInTransit`, or a download th
 - A relay that stays with a slow follower should delay its children too, and a child never leaves a last relay that advances, however far it lags.
 - A share member's isolation lease of 10 s counts as granted whenever the response arrives. Only the request's timeout of 5 s bounded that, and a response in several parts now extends it.
 - The leader's empty response makes a paused Towline broker with `direct` report its high watermark again, so it gets records while its snapshot is written. `CatchUpTest` lacks that combination.
-- Each attempt at a requested snapshot fills a nearly full disk for a moment, five times in 10 s. A concurrent append could fail; the runs had only idle records then.
+- Each attempt at a requested snapshot fills a nearly full disk for a moment, five times in 10 s. A concurrent append could fail, but none did in one run with 2,361 small changes on tmpfs.
 - The upgrade was not run with the brokers first.
