@@ -3,15 +3,13 @@ package io.towline.bench.fleet;
 import io.towline.bench.harness.LocalNodes;
 import io.towline.testkit.Waits;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
-import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 record FleetRun(Target target, @Nullable LocalNodes nodes, Path directory) {
   private static final long POLL_INTERVAL_MS = 500;
-  private static final int MARKER_TIMEOUT_MS = 10_000;
+  private static final Duration MARKER_TIMEOUT = Duration.ofSeconds(10);
 
   void run() throws Exception {
     var topics = new LoadTopics(target, "fleet-", target.workload.getInt("topic.count"));
@@ -124,19 +122,7 @@ record FleetRun(Target target, @Nullable LocalNodes nodes, Path directory) {
   }
 
   private void waitForMarker(String name) throws ExecutionException, InterruptedException {
-    // An idle admin client waits for a silent broker until the call's deadline.
-    var options = new DescribeTopicsOptions().timeoutMs(MARKER_TIMEOUT_MS);
-    while (true) {
-      try {
-        target.admin.describeTopics(List.of(getMarkerTopic(name)), options).allTopicNames().get();
-        return;
-      } catch (ExecutionException e) {
-        if (!(e.getCause() instanceof UnknownTopicOrPartitionException
-            || e.getCause() instanceof TimeoutException)) {
-          throw e;
-        }
-      }
-      Thread.sleep(POLL_INTERVAL_MS);
-    }
+    new TopicWaiter(target::createAdmin, MARKER_TIMEOUT, Duration.ofMillis(POLL_INTERVAL_MS))
+        .waitForTopic(getMarkerTopic(name));
   }
 }
