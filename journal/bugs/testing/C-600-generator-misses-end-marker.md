@@ -14,4 +14,6 @@
 - **Wrong guesses:** A duplicate broker id in `DescribeCluster`, an empty broker list, and stale metadata on a broker.
 - **Fix:** `TopicWaiter` has its own admin client, bounds each wait for a future to 10 s, and replaces the client after a timeout.
 - **Cost:** One more admin client while a generator waits. The generators' other admin calls can still wait 240 s for a frozen broker.
-- **Test:** `TopicWaiterTest`.
+- **Test:** `TopicWaiterTest`. Also one run each of the real client against a mock broker, with all timeouts divided by 10. For 3 s, the mock made
+  old and new connections permanently silent. After that, the first loop's call ended after 21 s (its deadline), the second loop had not
+  seen the topic after 35 s, and `TopicWaiter` saw it after 0.4 s.
