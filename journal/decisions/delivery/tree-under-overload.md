@@ -29,3 +29,4 @@ A false suspicion must then be cheap, so a broker that suspects the leader keeps
 With three voters, a zone's loss leaves one follower, which every commit needs. It serves 42 relays, and half of the 630 children have lost their second relay, so it is their hedge.
 Whenever its link is saturated the relays lag it, and each child that then moves to it lengthens that lag. A zone's return has the same loop between the followers and the leader.
 [Q-761](../../bugs/quorum/Q-761-overload-moves-brokers-to-the-voters.md) breaks both: a broker moves toward the leader only from a source that makes no progress, or from a follower that lags while the broker has no backlog.
+That rule also kept a broker on a follower with a slow link, so [Q-762](../../bugs/quorum/Q-762-backlog-keeps-a-slow-source.md) adds a limit for one response.

@@ -1,5 +1,7 @@
 package io.towline.simulator.quorum;
 
+import io.towline.raft.RaftEndpoint;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.network.Exchange;
@@ -72,6 +74,7 @@ public final class ReplicaHost implements RaftEffects, ReplicatedLog, RelayedLog
   private long timerDeadlineMs = Long.MAX_VALUE;
   private boolean isDiskBusy;
   private boolean isStepScheduled;
+  private Set<Integer> slowSenderIds = Set.of();
 
   ReplicaHost(QuorumCluster cluster, QuorumNode node, SimulatedProcess process) throws IOException {
     this.cluster = cluster;
@@ -180,6 +183,16 @@ public final class ReplicaHost implements RaftEffects, ReplicatedLog, RelayedLog
             outbound.timeoutMs(),
             response -> submit(current -> current.handleResponse(outbound, response)),
             failure -> submit(current -> current.handleFailure(outbound, failure)));
+  }
+
+  /** Makes a delayed response from {@code nodeIds} count as arriving, as on a slow link. */
+  void setSlowSenders(Set<Integer> nodeIds) {
+    slowSenderIds = nodeIds;
+  }
+
+  @Override
+  public boolean isReceivingFetchResponse(int nodeId, RaftEndpoint endpoint, int maxAgeMs) {
+    return slowSenderIds.contains(nodeId);
   }
 
   @Override

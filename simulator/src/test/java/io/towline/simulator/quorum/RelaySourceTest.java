@@ -11,10 +11,13 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -252,6 +255,60 @@ class RelaySourceTest {
 
     assertThat(relay.getView().highWatermark()).isGreaterThanOrEqualTo(backlogOffset);
     assertThat(leaderRecordBytes).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 1, false", "3, 1, true", "3, 2, true", "5, 4, true"})
+  void leavesSlowFollowersDuringABacklog(int voterCount, int slowCount, boolean isGrowing) {
+    startQuorum(voterCount);
+    restartRelayOnSlowLinks(slowCount);
+    long backlogOffset = quorum.getCommitOffset();
+    for (int round = 0; round < 50; round++) {
+      if (isGrowing) {
+        DigestStateMachine.get(quorum.getLeader().getHost()).appendBatch(1_000);
+      }
+      quorum.runFor(100);
+    }
+
+    assertThat(relay.getView().highWatermark()).isGreaterThanOrEqualTo(backlogOffset);
+  }
+
+  @Test
+  void staysWithSlowFollowersWhileTheBacklogShrinks() {
+    startQuorum(3);
+    restartRelayOnSlowLinks(2);
+    quorum.runFor(1000);
+    long startOffset = relay.getView().highWatermark();
+
+    for (int round = 0; round < 100; round++) {
+      quorum.commitRecord();
+      quorum.runFor(100);
+      assertThat(getSource(relay)).isIn(quorum.getFollowers());
+    }
+    assertThat(relay.getView().highWatermark()).isGreaterThan(startOffset);
+  }
+
+  /** Records take 1 s from the relay's source, and from other followers up to {@code slowCount}. */
+  private void restartRelayOnSlowLinks(int slowCount) {
+    Set<Integer> slowIds =
+        Stream.concat(Stream.of(getSource(relay)), quorum.getFollowers().stream())
+            .distinct()
+            .limit(slowCount)
+            .map(QuorumNode::getId)
+            .collect(Collectors.toSet());
+    relay.kill();
+    for (int count = 0; count < 100; count++) {
+      DigestStateMachine.get(quorum.getLeader().getHost()).appendBatch(1_000);
+    }
+    quorum.runFor(1000);
+    quorum.network.setExtraDelayUs(message ->
+        message.destinationId() == relay.getId()
+                && slowIds.contains(message.sourceId())
+                && CatchUpTest.countRecordBytes(message) > 0
+            ? 1_000_000
+            : 0);
+    relay.start();
+    relay.getHost().setSlowSenders(slowIds);
   }
 
   private void startQuorum(int voterCount) {

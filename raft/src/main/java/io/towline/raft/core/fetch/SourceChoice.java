@@ -18,6 +18,12 @@ final class SourceChoice {
 
   private static final int PROBE_INTERVAL_MS = 1000;
 
+  /**
+   * A probe does not measure bandwidth, and each return to a slow source transfers one response
+   * twice. This also exceeds the time to try all other sources.
+   */
+  private static final int SLOW_TRANSFER_PROBE_DELAY_MS = 5000;
+
   /** A relay or a follower. */
   static final class Source {
     final int nodeId;
@@ -110,6 +116,12 @@ final class SourceChoice {
   void recordDelay(Source source, String reason) {
     recordFailure(source, reason);
     source.isSlow = true;
+  }
+
+  /** Like {@link #recordDelay}, for a source whose response arrives slowly. */
+  void recordSlowTransfer(Source source, String reason) {
+    recordDelay(source, reason);
+    source.nextProbeMs = context.clock().getNowMs() + SLOW_TRANSFER_PROBE_DELAY_MS;
   }
 
   /** Returns whether a source that precedes {@code source} is avoided for its delay. */

@@ -75,6 +75,9 @@ final class SourceFetcher {
 
   private boolean hasTakenOverCatchUp;
 
+  /** Whether the latest records from a source left a larger backlog than there was before them. */
+  private boolean isBacklogGrowing;
+
   /**
    * Another node's high watermark, which the primary must report soon after {@code targetStartMs}.
    */
@@ -182,12 +185,16 @@ final class SourceFetcher {
     int timeoutMs = Fetcher.OBSERVER_SUSPICION_MS;
     for (Source source : choice.getSources()) {
       // A change of source restarts a download, so only the request timeout ends one.
-      if (source.isRequestInFlight
-          && !source.hasFailed
-          && !(isDownloading && source.equals(primary))
-          && clock.hasExpired(source.requestMs + timeoutMs)
-          && !effects.isReceivingFetchResponse(source.nodeId, source.endpoint, timeoutMs)) {
+      if (!source.isRequestInFlight
+          || source.hasFailed
+          || (isDownloading && source.equals(primary))
+          || !clock.hasExpired(source.requestMs + timeoutMs)) {
+        continue;
+      }
+      if (!effects.isReceivingFetchResponse(source.nodeId, source.endpoint, timeoutMs)) {
         choice.recordDelay(source, "no response for " + timeoutMs + " ms");
+      } else if (source.equals(primary) && canReplaceSlowTransfer()) {
+        choice.recordSlowTransfer(source, "its response takes over " + timeoutMs + " ms");
       }
     }
     // A primary is not at fault while this node is slow to fetch what it has.
@@ -207,6 +214,11 @@ final class SourceFetcher {
     }
   }
 
+  /** The leader takes over a backlog only if that grows, so that a returning zone spares it. */
+  private boolean canReplaceSlowTransfer() {
+    return isBehind() && (isBacklogGrowing || choice.findSource(primary) != null);
+  }
+
   private int getMaxLagMs() {
     return primary != null && (isOnLastRelay() || choice.followsSlowSource(primary))
         ? MAX_OVERLOAD_LAG_MS
@@ -221,7 +233,11 @@ final class SourceFetcher {
 
   /** Returns whether this node lacks records that its primary or the leader has reported. */
   private boolean isBehind() {
-    return isDownloading || log.getEnd().endOffset() < follower.getLeaderHighWatermark();
+    return isDownloading || countBacklogRecords() > 0;
+  }
+
+  private long countBacklogRecords() {
+    return Math.max(0, follower.getLeaderHighWatermark() - log.getEnd().endOffset());
   }
 
   private void setPrimary(@Nullable Source source) {
@@ -320,6 +336,7 @@ final class SourceFetcher {
     if (partition == null || primary == null || isDownloading || !position.equals(log.getEnd())) {
       return;
     }
+    long previousBacklogCount = countBacklogRecords();
     follower.setLeaderHighWatermark(partition.highWatermark());
     FetchResponse.SnapshotId id = partition.snapshotId();
     if (id.epoch() >= 0) {
@@ -333,6 +350,7 @@ final class SourceFetcher {
       try {
         log.appendAsFollower(replica.getEpoch(), partition.records().toBuffer());
         log.advanceHighWatermark(Math.min(partition.highWatermark(), log.getEnd().endOffset()));
+        isBacklogGrowing = countBacklogRecords() > previousBacklogCount;
       } catch (MalformedInputException e) {
         choice.recordFailure(source, "its records are invalid: " + e.getMessage());
       }
