@@ -1,7 +1,5 @@
 package io.towline.simulator.quorum;
 
-import io.towline.raft.RaftEndpoint;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.network.Exchange;
@@ -10,6 +8,7 @@ import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.raft.FetchSources;
 import io.towline.raft.Handovers;
 import io.towline.raft.LogPosition;
+import io.towline.raft.RaftEndpoint;
 import io.towline.raft.RaftListener;
 import io.towline.raft.RelayedLog;
 import io.towline.raft.ReplicatedLog;
@@ -43,6 +42,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -83,6 +85,22 @@ class CatchUpTest {
 
     assertThat(snapshotRequests).isNotEmpty();
     assertThat(recordSizes.stream().mapToInt(Integer::intValue).sum()).isLessThan(1 << 20);
+  }
+
+  @Test
+  void brokerFindsTheNextLeaderWhileAResponseOfTheFormerOneArrives() {
+    var quorum =
+        ScriptedQuorum.createWithFanOut(
+            ClusterSpec.create(3).withObservers(List.of(Implementation.TOWLINE)));
+    quorum.runFor(3000);
+    QuorumNode broker = quorum.cluster.getNode(4);
+    QuorumNode formerLeader = quorum.getLeader();
+    broker.getHost().setSlowSenders(Set.of(formerLeader.getId()));
+    formerLeader.getHost().getProcess().pause();
+    quorum.runFor(3000);
+
+    assertThat(broker.getView().leaderId()).isNotEqualTo(formerLeader.getId());
+    assertThat(broker.getView().hasLeaderContact()).isTrue();
   }
 
   private static long commitBatches(ScriptedQuorum quorum, int batchCount) {

@@ -114,14 +114,17 @@ public final class Fetcher {
     }
   }
 
-  /** A voter waits for a response that is arriving for the fetch timeout at most. */
+  /**
+   * A large response on a slow link gets the whole fetch timeout, as long as bytes keep arriving.
+   * Then this node asks the other voters, since the leader may have changed. The transfer
+   * continues.
+   */
   private boolean isResponseInTransit(Follower follower, int silenceTimeoutMs) {
     return effects.isReceivingFetchResponse(
             follower.getLeaderId(), context.getLeaderEndpoint(follower), silenceTimeoutMs)
-        && !(context.isVoter()
-            && context
-                .clock()
-                .hasExpired(follower.getSilenceDeadlineMs(context.config().timeouts().fetchMs())));
+        && !context
+            .clock()
+            .hasExpired(follower.getSilenceDeadlineMs(context.config().timeouts().fetchMs()));
   }
 
   private boolean canFetch() {
