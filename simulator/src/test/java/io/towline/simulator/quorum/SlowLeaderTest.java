@@ -114,6 +114,37 @@ class SlowLeaderTest {
         });
   }
 
+  /** Twice a second, the leader's machine sends nothing for {@code stallMs}. Its timers run. */
+  @ParameterizedTest
+  @CsvSource({"3, 100", "5, 100", "3, 300", "5, 300"})
+  void sendStallsOfALoadedLeaderCauseNoHandover(int voterCount, int stallMs) {
+    assertNoElection(
+        voterCount,
+        quorum -> {
+          int leaderId = quorum.getLeader().getId();
+          quorum.network.setExtraDelayUs(message ->
+              message.sourceId() == leaderId
+                  ? Math.max(0, stallMs - quorum.getNowMs() % 500) * 1000
+                  : 0);
+        });
+  }
+
+  /** Each connection of the leader waits for a processor independently of the others. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void schedulingDelaysOfALoadedLeaderCauseNoHandover(int voterCount) {
+    assertNoElection(
+        voterCount,
+        quorum -> {
+          int leaderId = quorum.getLeader().getId();
+          RandomGenerator random = quorum.cluster.getScheduler().getRandom();
+          quorum.network.setExtraDelayUs(message ->
+              message.sourceId() == leaderId
+                  ? random.nextLong(random.nextInt(4) == 0 ? 150_000 : 20_000)
+                  : 0);
+        });
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {3, 5})
   void slowDiskOfTheLeaderDelaysNoCommit(int voterCount) {

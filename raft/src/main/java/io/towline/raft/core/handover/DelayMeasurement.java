@@ -15,7 +15,7 @@ import java.util.function.ToLongFunction;
 final class DelayMeasurement {
   private final ReplicaContext context;
   private final RequestTracker requests;
-  private final Map<Integer, DelayWindow> roundTrips = new HashMap<>();
+  private final Map<Integer, RoundTrips> roundTrips = new HashMap<>();
 
   /** Disk writes, and pauses of this process, which the round trips exclude. */
   private final DelayWindow localDelays = new DelayWindow();
@@ -24,6 +24,7 @@ final class DelayMeasurement {
   private final Map<Integer, Long> waitStartTimesMs = new HashMap<>();
 
   private long dueMonotonicMs = Long.MAX_VALUE;
+  private long newestAnsweredStartMs = Long.MIN_VALUE;
   private long intervalStartMs;
   private long lowerBoundMs;
   private long upperBoundMs = Long.MAX_VALUE;
@@ -34,7 +35,7 @@ final class DelayMeasurement {
     intervalStartMs = context.clock().getNowMs();
   }
 
-  /** Returns a low estimate of the round trip to the nearest majority. */
+  /** Returns a low estimate of the round trip to the nearest majority, without this node's load. */
   long getLowerBoundMs() {
     return lowerBoundMs;
   }
@@ -55,12 +56,12 @@ final class DelayMeasurement {
     dueMonotonicMs = monotonicMs + intervalMs;
     for (Voter voter : context.getVoterSet().voters()) {
       int voterId = voter.nodeId();
-      DelayWindow window = roundTrips.computeIfAbsent(voterId, _ -> new DelayWindow());
+      RoundTrips voterRoundTrips = roundTrips.computeIfAbsent(voterId, _ -> new RoundTrips());
       if (voterId == context.config().localId()) {
         continue;
       }
       long startMs = waitStartTimesMs.computeIfAbsent(voterId, _ -> nowMs);
-      window.recordDelay(nowMs - startMs);
+      voterRoundTrips.recordWait(nowMs - startMs);
       RaftEndpoint endpoint = context.findPeerEndpoint(voter);
       if (endpoint != null && requests.isReady(voterId)) {
         requests.send(
@@ -69,7 +70,9 @@ final class DelayMeasurement {
             context.requests().buildHealthProbe(report),
             FetchResponse.class,
             _ -> {
-              window.recordDelay(context.clock().getNowMs() - startMs);
+              newestAnsweredStartMs = Math.max(newestAnsweredStartMs, startMs);
+              voterRoundTrips.recordResponse(
+                  context.clock().getNowMs() - startMs, newestAnsweredStartMs - startMs);
               waitStartTimesMs.remove(voterId);
             },
             _ -> {});
@@ -77,15 +80,15 @@ final class DelayMeasurement {
     }
     if (nowMs - intervalStartMs >= DelayWindow.INTERVAL_MS) {
       intervalStartMs = nowMs;
-      roundTrips.values().forEach(DelayWindow::endInterval);
+      roundTrips.values().forEach(RoundTrips::endInterval);
       localDelays.endInterval();
-      lowerBoundMs = getMajorityDelayMs(DelayWindow::getLowerBoundMs);
+      lowerBoundMs = getMajorityDelayMs(RoundTrips::getLowerBoundMs);
       upperBoundMs =
-          Math.max(getMajorityDelayMs(DelayWindow::getUpperBoundMs), localDelays.getUpperBoundMs());
+          Math.max(getMajorityDelayMs(RoundTrips::getUpperBoundMs), localDelays.getUpperBoundMs());
     }
   }
 
-  private long getMajorityDelayMs(ToLongFunction<DelayWindow> getDelayMs) {
+  private long getMajorityDelayMs(ToLongFunction<RoundTrips> getDelayMs) {
     VoterSet voterSet = context.getVoterSet();
     roundTrips.keySet().removeIf(voterId -> voterSet.find(voterId) == null);
     long[] delaysMs = roundTrips.values().stream().mapToLong(getDelayMs).sorted().toArray();

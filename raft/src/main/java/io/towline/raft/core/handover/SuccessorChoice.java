@@ -99,7 +99,7 @@ final class SuccessorChoice {
             new Decision(
                 Handovers.Cause.SLOW_LINK,
                 offer.voterId,
-                "its round trips to a majority take up to %d ms, and those of voter %d take %d ms"
+                "its round trips to a majority take %d ms, and those of voter %d take up to %d ms"
                     .formatted(roundTripMs, offer.voterId, offer.delayMs)));
   }
 
