@@ -17,7 +17,7 @@ The leader sees the same late answers whether its own link is slow or the whole 
 
 Each voter computes its round trip to the nearest majority. One slow node raises only its own value, and a slow network raises all.
 The value travels in unused fields of the probe *request*, so every response stays stock's. A median hides loss, so each
-500 ms interval keeps its maximum. The leader must be slow in four of five intervals, which one pause cannot cause.
+500 ms interval keeps its maximum, which [the leader no longer uses for itself](#load-is-not-a-slow-link). The leader must be slow in four of five intervals, which one pause cannot cause.
 
 For the brokers, the evidence is positive: a broker that gets no answer asks the other voters for the leader, and a stopped one does not.
 
@@ -73,6 +73,38 @@ Heartbeats, AlterPartition and queries leave the dead connection when the broker
 change that the log shows as possibly applied waits 1 s for the old leader's exact answer. A shorter wait would only return the error sooner.
 A suspicion timeout below 500 ms would not reach the brokers sooner, because their long poll takes 500 ms.
 
+## Load is not a slow link
+
+With 1,008 brokers, the maximum caused three needless handovers ([Q-800](../../bugs/quorum/Q-800-load-causes-slow-link-handover.md)).
+The machines are virtual, with 8 cores and a tunnel in user space. Processor times are from the last 3 s before each handover.
+
+| Leader | Its maximum | The successor's | Its median commit | Processor time stolen by the host | Its packets a second |
+|---|---|---|---|---|---|
+| Voter 2 | 107 ms | 22 ms | 27 ms | 45 to 62% | 11,000 to 36,000 |
+| Voter 4 | 73 ms | 23 ms | 10 ms | 51 to 64% | 17,000 to 27,000 |
+| Voter 1 | 76 ms | 20 ms | 8 ms | 22 to 42% | 27,000 to 36,000 |
+
+The link was not full: these leaders moved at most 50 MB/s, and a follower 260 MB/s. Single probes were not recorded. The median commit, which
+covers a longer period, contains a round trip and a sync, so the shortest round trip was very likely far below the threshold of 50 ms.
+
+| What the leader counts in each interval | Result |
+|---|---|
+| The longest round trip | Counts every wait for a processor. Hands over in all six simulated cases of load |
+| The shortest alone | Not built. It cannot see loss, which leaves most probes fast |
+| The shortest, and any of 200 ms or more, TCP's least retransmission timeout | Not built. A stall of the whole machine for 200 ms would count as loss |
+| **The shortest, and for one of 200 ms or more, how long probes to other voters overtook it** | Chosen. Loss stops one connection, and a stall stops all. No handover in the six cases, 100 seeds each |
+
+| Simulated, 100 seeds: median and worst time to the successor's first record on the brokers | The longest | Chosen |
+|---|---|---|
+| 100 ms of delay, 3 or 5 voters | 2.6, 2.7 s | 2.6, 2.7 s |
+| 5% loss, 5 voters | 2.8, 3.9 s | 2.8, 3.9 s |
+| 5% loss, 3 voters, where both connections often wait at once | 2.9, 5.0 s | 3.6, 7.5 s |
+
+Load that really drops packets, or keeps a queue of 50 ms from ever draining for 2 s, still looks like a slow link. The backoff bounds that.
+
+The other two reasons do not judge by a maximum of short delays, and neither occurred in that run. `disk_stall` needs one write of 2 s, and the
+longest sync of any voter took 147 ms. `unreachable_for_brokers` needs a second in which no absent broker reaches the leader, so a leader that still reads some of their requests stays.
+
 ## Wrong guesses
 
 - **A slow disk needs a handover.** It does not: the leader commits on its followers' disks, and a successor would need the same ones.
@@ -88,7 +120,7 @@ A suspicion timeout below 500 ms would not reach the brokers sooner, because the
 
 | `reason` | Condition |
 |---|---|
-| `slow_link` | For 2 s, delay or loss makes its round trips to a majority twice as long as another voter's, and 50 ms longer (`towline.quorum.slow.leader.threshold.ms`). That voter's disk writes must be as short |
+| `slow_link` | For 2 s, constant delay or loss makes its round trips to a majority twice as long as another voter's, and 50 ms longer (`towline.quorum.slow.leader.threshold.ms`). That voter's disk writes must be as short |
 | `unreachable_for_brokers` | For 1 s, more brokers ask another voter for the leader than fetch from it |
 | `disk_stall` | One write takes 2 s (`towline.quorum.disk.stall.timeout.ms`) while the others commit. A disk that is only slow moves nothing, because the leader commits on its followers' disks |
 
