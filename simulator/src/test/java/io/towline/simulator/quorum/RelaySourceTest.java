@@ -258,10 +258,16 @@ class RelaySourceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3, 1, false", "3, 1, true", "3, 2, true", "5, 4, true"})
-  void leavesSlowFollowersDuringABacklog(int voterCount, int slowCount, boolean isGrowing) {
+  @CsvSource({
+    "3, 1, false, 530",
+    "3, 1, true, 530",
+    "3, 1, true, 1000",
+    "3, 2, true, 530",
+    "5, 4, true, 1000"
+  })
+  void leavesSlowFollowersDuringABacklog(int voterCount, int slowCount, boolean isGrowing, int transferMs) {
     startQuorum(voterCount);
-    restartRelayOnSlowLinks(slowCount);
+    restartRelayOnSlowLinks(slowCount, transferMs);
     long backlogOffset = quorum.getCommitOffset();
     for (int round = 0; round < 50; round++) {
       if (isGrowing) {
@@ -276,7 +282,7 @@ class RelaySourceTest {
   @Test
   void staysWithSlowFollowersWhileTheBacklogShrinks() {
     startQuorum(3);
-    restartRelayOnSlowLinks(2);
+    restartRelayOnSlowLinks(2, 1000);
     quorum.runFor(1000);
     long startOffset = relay.getView().highWatermark();
 
@@ -288,8 +294,8 @@ class RelaySourceTest {
     assertThat(relay.getView().highWatermark()).isGreaterThan(startOffset);
   }
 
-  /** Records take 1 s from the relay's source, and from other followers up to {@code slowCount}. */
-  private void restartRelayOnSlowLinks(int slowCount) {
+  /** Delays the records from {@code slowCount} followers, which include the relay's source. */
+  private void restartRelayOnSlowLinks(int slowCount, int transferMs) {
     Set<Integer> slowIds =
         Stream.concat(Stream.of(getSource(relay)), quorum.getFollowers().stream())
             .distinct()
@@ -305,7 +311,7 @@ class RelaySourceTest {
         message.destinationId() == relay.getId()
                 && slowIds.contains(message.sourceId())
                 && CatchUpTest.countRecordBytes(message) > 0
-            ? 1_000_000
+            ? transferMs * 1000L
             : 0);
     relay.start();
     relay.getHost().setSlowSenders(slowIds);

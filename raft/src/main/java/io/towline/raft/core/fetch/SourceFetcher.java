@@ -50,6 +50,12 @@ final class SourceFetcher {
    */
   private static final int MAX_OVERLOAD_LAG_MS = 500;
 
+  /**
+   * Limits one response during a backlog. {@code ReplySizer} lets a response wait 300 ms behind
+   * others, and enlarges it until it takes 500 to 1,000 ms on a slow link.
+   */
+  private static final int MAX_TRANSFER_MS = 400;
+
   private static final long NO_TARGET = -1;
 
   private final ReplicaContext context;
@@ -187,14 +193,17 @@ final class SourceFetcher {
       // A change of source restarts a download, so only the request timeout ends one.
       if (!source.isRequestInFlight
           || source.hasFailed
-          || (isDownloading && source.equals(primary))
-          || !clock.hasExpired(source.requestMs + timeoutMs)) {
+          || (isDownloading && source.equals(primary))) {
         continue;
       }
-      if (!effects.isReceivingFetchResponse(source.nodeId, source.endpoint, timeoutMs)) {
+      if (source.equals(primary)
+          && canReplaceSlowTransfer()
+          && clock.hasExpired(source.requestMs + MAX_TRANSFER_MS)
+          && effects.isReceivingFetchResponse(source.nodeId, source.endpoint, timeoutMs)) {
+        choice.recordSlowTransfer(source, "its response takes over " + MAX_TRANSFER_MS + " ms");
+      } else if (clock.hasExpired(source.requestMs + timeoutMs)
+          && !effects.isReceivingFetchResponse(source.nodeId, source.endpoint, timeoutMs)) {
         choice.recordDelay(source, "no response for " + timeoutMs + " ms");
-      } else if (source.equals(primary) && canReplaceSlowTransfer()) {
-        choice.recordSlowTransfer(source, "its response takes over " + timeoutMs + " ms");
       }
     }
     // A primary is not at fault while this node is slow to fetch what it has.
