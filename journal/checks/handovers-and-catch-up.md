@@ -17,7 +17,7 @@ A broker restarts under the tree while one follower's link to it carries 1 Mbit/
 | Unfenced after, with continuous changes | 7.9, 8.2 and 8.1 s | 1.4 and 1.0 s | 2.2 s |
 | A new topic on it then accepts a record after | 15.9 and 16.4 s | 0.1 s | Not measured |
 
-A broker that kept running, or was paused for 3 s, left the same follower in time. A fix could leave a source once the lag behind the hedge has not shrunk for 500 ms.
+A broker that kept running, or was paused for 3 s, left the same follower in time. Fixed as [Q-762](../bugs/quorum/Q-762-backlog-keeps-a-slow-source.md).
 
 ### A broker follows a former leader while its response arrives
 
@@ -30,7 +30,7 @@ With default settings, the quorum leader's link to one broker carries 300 kbit/s
 | The same without the large change | 0.04 s | Not measured |
 | SIGTERM of the leader, whose kernel still sends the response | 7.4 s | 0.4 s |
 
-A fix could keep the transfer, and still ask the other voters after the fetch timeout.
+Fixed as [Q-763](../bugs/quorum/Q-763-slow-response-hides-the-next-leader.md).
 
 ## Runs without a find
 

@@ -265,7 +265,8 @@ class RelaySourceTest {
     "3, 2, true, 530",
     "5, 4, true, 1000"
   })
-  void leavesSlowFollowersDuringABacklog(int voterCount, int slowCount, boolean isGrowing, int transferMs) {
+  void leavesSlowFollowersDuringABacklog(
+      int voterCount, int slowCount, boolean isGrowing, int transferMs) {
     startQuorum(voterCount);
     restartRelayOnSlowLinks(slowCount, transferMs);
     long backlogOffset = quorum.getCommitOffset();
