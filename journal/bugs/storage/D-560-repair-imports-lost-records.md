@@ -9,16 +9,27 @@
 
 ## A peer that lacks only a few keys
 
-Such a peer looks the same as one whose gap had the tombstones of those keys, so the repair still removed them. Each source of such a peer now has its own answer.
+Such a peer looks the same as one whose gap had the tombstones of those keys, so the repair still removed them.
 
-| Source | Fix |
-|---|---|
-| A Towline follower truncated records for which it had compacted earlier values. It also served that incomplete table after its next election, without any repair | A follower that truncates committed records of a compacted log copies the whole log again (`LogReplicator`) |
-| Stock lost a segment or truncated likewise, or a diverged replica has not truncated yet | Only an in-sync Towline replica's gaps can remove a key's last value (`RemoteCopy.hasReliableGaps`) |
-
-- **Tests:** `CompactedRepairTest.followerRegainsTheValuesThatItHasCompactedForDiscardedRecords` and `.refusesAPeerWithUnreliableGapsThatLacksALastValue`.
-- **Cost:** After an unclean election, each such follower needs the space for a stray of the whole log, and copies it. Beside only stock replicas, a lost tombstone that they have expired leaves its range unreadable until an operator replaces the replica.
-- **A crash:** On real processes, a leader that was killed just after its pass still lost the key, because its saved high watermark was 5 s old. A round of compaction now saves that first, which costs one write of the checkpoint file.
+- **Fix:** Only an in-sync Towline replica's gaps can remove a key's last value (`RemoteCopy.hasReliableGaps`). That excludes stock, which leaves no trace of a lost segment, and a diverged replica that has not truncated yet.
+- **Tests:** `CompactedRepairTest.refusesAPeerWithUnreliableGapsThatLacksALastValue` and `.reportsReliableGapsOnlyForAnInSyncTowlinePeer`.
+- **Cost:** Beside only stock replicas, a lost tombstone that they have expired leaves its range unreadable until an operator replaces the replica.
 - **Tried:** Refusing every peer that lacks a last value. 6 of the 30 seeds of `CompactedRepairTest` then never repaired flipped bits, although no replica had lost anything.
-- **Open:** An in-sync Towline replica has copied the gap from stock, has truncated under 0.4.0, or was in the middle of a copy at the unclean election.
-  Nothing that it stores then differs from a valid log, so only the refusal of every peer would cover it.
+- **Open:** An in-sync Towline replica has copied the gap from stock, or has truncated as below. Nothing that it stores then differs from a valid log, so only the refusal of every peer would cover it.
+
+## A follower that has compacted for discarded records (open)
+
+After an unclean election, a follower truncates records for which it has removed earlier values. It joins the ISR without those keys, and serves that table once it leads, as on stock and in every release.
+Expected to fail: `CompactedRepairTest.followerRegainsTheValuesThatItHasCompactedForDiscardedRecords`.
+
+**Tried and undone:** such a follower saved its whole log as a stray and copied it again (0ad3700ba), and a round of compaction first saved the high watermark that decided this (3551bdf1e).
+[An independent test](../../checks/repair-and-deletion-fixes.md) showed that this was worse than the bug, and incomplete:
+
+| Case | With the new copy | With a truncation |
+|---|---|---|
+| The elected replica has a flipped bit | Both followers discard the only intact copies. The partition stays unreadable and unwritable | All 30 keys are served |
+| A second unclean election during the copy | 22 of 100 keys that both replicas had are served | 100 of 100 |
+| A crash just after a copy, or `cleanup.policy=delete` after a copy or a move | No new copy starts, and the key is missing | The key is missing |
+
+`CompactedRepairTest.repairsAnUncleanlyElectedLeaderFromAFollowerThatHasTruncated` and `.followerKeepsTheCommonRecordsThroughoutAnUncleanElection` fail with the new copy.
+The leader's read before a new copy would close only the first case. A fix must build the copy beside the served log, as a move does, and store the highest offset that any pass has relied on, also through copies and moves.

@@ -48,7 +48,7 @@ A gap matters only if it held the marker of an intact batch, or the last record 
 - Below the local `cleanOffset` no such value exists, so the peer's earlier batches are not read unless it lacks a transaction that was open at the gap.
 - Otherwise they are compared. A value that the peer lacks is *explained* if the local log has a later committed record of its key. If all are, none is removed.
 - Each unexplained key needs one missing offset for its tombstone. A peer with more has lost records, and is refused.
-- With fewer, the records do not tell a deletion from a loss, so only an in-sync Towline peer counts: it marks lost segments, and copies the log again when it loses committed records.
+- With fewer, the records do not tell a deletion from a loss, so only an in-sync Towline peer counts: it marks lost segments, although an unclean election can still cost it keys ([D-560](../../bugs/storage/D-560-repair-imports-lost-records.md)).
   Once every peer that has the offset is compared, the one with the fewest supplies the range, and the values are removed.
   The served log then lacks what a new copy from that peer would lack, and the stray keeps the rest.
 

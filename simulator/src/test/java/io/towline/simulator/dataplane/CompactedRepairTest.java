@@ -3,7 +3,10 @@ package io.towline.simulator.dataplane;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
+import io.towline.broker.manager.DataPlane;
+import io.towline.broker.replication.PeerCopy;
 import io.towline.metadata.ConfigResource;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.metadata.ConfigRecord;
@@ -127,42 +130,68 @@ class CompactedRepairTest {
   @ValueSource(booleans = {true, false})
   void keepsTheValuesThatThePeerHasCompactedForDiscardedRecords(boolean isIdentifiable)
       throws IOException {
-    compactForRecordThatBrokerTwoLacks();
-    cluster.getBroker(1).isIsolated = true;
-    cluster.getBroker(2).isIsolated = false;
-    cluster.electLeader(2, 2);
-    cluster.runFor(3 * ScriptedCluster.MAX_LAG_MS);
-    assertThat(getLog(1).getEndOffset()).isGreaterThan(getLog(2).getEndOffset());
+    discardRecordAfterCompaction();
+    assertThat(readTable(1)).doesNotContainKey("key1");
     damageBatch(2, 14, isIdentifiable);
+    attemptRepair(2, new ReliableCopy(createCopy(1)));
+
+    assertThat(readTable(2)).isEqualTo(expectedTable);
+  }
+
+  @Test
+  void followerRegainsTheValuesThatItHasCompactedForDiscardedRecords() throws IOException {
+    discardRecordAfterCompaction();
+    assertThat(cluster.getPartition().isr()).contains(1);
+    assertThat(readTable(2)).isEqualTo(expectedTable);
+    Map<String, String> table = readTable(1);
+
+    // Expected to fail: journal/bugs/storage/D-560-repair-imports-lost-records.md
+    assertThatThrownBy(() -> assertThat(table).isEqualTo(expectedTable))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /** No read has found the damage when the followers truncate. */
+  @Test
+  void repairsAnUncleanlyElectedLeaderFromAFollowerThatHasTruncated() throws IOException {
+    writeCompactedTable();
+    writeRecordThatBrokerTwoLacks();
+    flipBits(2, 4, /* isIdentifiable= */ true);
+    electBrokerTwoUncleanly();
+    assertThat(cluster.getPartition().isr()).hasSize(3);
+    assertThat(isReadable(2)).isFalse();
     attemptRepair(2, createCopy(1));
 
     assertThat(readTable(2)).isEqualTo(expectedTable);
   }
 
-  /** A move and a crash reset {@code cleanOffset}. */
-  @ParameterizedTest
-  @ValueSource(strings = {"none", "move", "crash"})
-  void followerRegainsTheValuesThatItHasCompactedForDiscardedRecords(String event)
-      throws IOException {
-    compactForRecordThatBrokerTwoLacks();
-    if (event.equals("move")) {
-      moveLog(1);
-    } else if (event.equals("crash")) {
-      cluster.getBroker(1).losePower();
-    }
+  @Test
+  void followerKeepsTheCommonRecordsThroughoutAnUncleanElection() throws IOException {
+    writeCompactedTable();
+    writeRecordThatBrokerTwoLacks();
+    long commonEndOffset = getLog(2).getEndOffset();
     cluster.getBroker(2).isIsolated = false;
     cluster.electLeader(2, 2);
-    if (event.equals("crash")) {
-      cluster.start(1);
+    for (int elapsedMs = 0; elapsedMs < ScriptedCluster.MAX_LAG_MS; elapsedMs++) {
+      cluster.runFor(1);
+      assertThat(getLog(1).getEndOffset()).isGreaterThanOrEqualTo(commonEndOffset);
     }
-    cluster.runFor(3 * ScriptedCluster.MAX_LAG_MS);
-    assertThat(cluster.getPartition().isr()).contains(1);
-    assertThat(readTable(1)).isEqualTo(expectedTable);
 
-    moveLog(2);
-    damageBatch(2, 14, /* isIdentifiable= */ false);
-    attemptRepair(2, new ReliableCopy(createCopy(1)));
-    assertThat(readTable(2)).isEqualTo(expectedTable);
+    assertThat(readTable(1)).isEqualTo(expectedTable);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stock", "out of sync"})
+  void reportsReliableGapsOnlyForAnInSyncTowlinePeer(String thirdBrokerState) {
+    if (thirdBrokerState.equals("stock")) {
+      cluster.registerAsStock(3);
+    } else {
+      cluster.electLeader(1, 1, 2);
+    }
+    DataPlane plane = cluster.getBroker(1).getPlane();
+
+    assertThat(PeerCopy.findCopies(plane.getReplicas().getBroker(), plane.getPeers(), getLog(1)))
+        .extracting(RemoteCopy::toString, RemoteCopy::hasReliableGaps)
+        .containsExactly(tuple("broker 2", true), tuple("broker 3", false));
   }
 
   @ParameterizedTest
@@ -285,12 +314,25 @@ class CompactedRepairTest {
     }
   }
 
-  private void compactForRecordThatBrokerTwoLacks() throws IOException {
+  /** Broker 1 removes the value of key1 for a later record, which it then truncates. */
+  private void discardRecordAfterCompaction() throws IOException {
     writeCompactedTable();
+    writeRecordThatBrokerTwoLacks();
+    compactLog(1);
+    electBrokerTwoUncleanly();
+  }
+
+  private void writeRecordThatBrokerTwoLacks() {
     cluster.getBroker(2).isIsolated = true;
     cluster.electLeader(1, 1, 3);
     cluster.writeAndCommit(createBatchBuilder("key1", "discarded").build(0, -1));
-    compactLog(1);
+    cluster.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+  }
+
+  private void electBrokerTwoUncleanly() {
+    cluster.getBroker(2).isIsolated = false;
+    cluster.electLeader(2, 2);
+    cluster.runFor(3 * ScriptedCluster.MAX_LAG_MS);
   }
 
   private void writeValue(String key, String value) {

@@ -194,9 +194,6 @@ class TombstoneReplicationTest {
       writeBatch(key + "=" + "v".repeat(400_000));
     }
     expireTombstones(1);
-    // Release 0.4.0 saves no high watermark before a pass.
-    cluster.getBroker(1).getReplica(0).getLog().setHighWatermark(0);
-    cluster.getBroker(1).getReplica(0).getStore().checkpoint();
     cluster.getBroker(1).losePower();
     cluster.getBroker(2).losePower();
     cluster.start(1);

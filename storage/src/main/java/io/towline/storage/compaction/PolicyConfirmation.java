@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One call of {@link CleanupGuard#confirmPolicies} for a whole round of passes. It covers the
- * records that the logs had committed at this object's creation. Not thread-safe.
+ * records that the logs had at this object's creation. Not thread-safe.
  */
 public final class PolicyConfirmation {
   private record Extent(long truncationCount, long endOffset) {}
@@ -30,8 +30,7 @@ public final class PolicyConfirmation {
     this.resultListener = resultListener;
     for (PartitionLog log : logs) {
       synchronized (log) {
-        extents.put(
-            log, new Extent(log.getSegments().getTruncationCount(), log.getHighWatermark()));
+        extents.put(log, new Extent(log.getSegments().getTruncationCount(), log.getEndOffset()));
       }
     }
   }

@@ -12,8 +12,8 @@ public interface RemoteCopy {
   ByteBuffer read(long offset) throws IOException;
 
   /**
-   * Whether this replica lacks a key's last value only after a tombstone, or with the filler of a
-   * lost segment. Stock also lacks it after a lost segment, and so does a diverged log.
+   * Whether this replica marks its lost segments with fillers, and has not diverged. It then lacks
+   * the last value of a key only after a tombstone or an unclean election.
    */
   default boolean hasReliableGaps() {
     return false;

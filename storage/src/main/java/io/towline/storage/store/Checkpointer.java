@@ -90,14 +90,6 @@ final class Checkpointer {
     }
   }
 
-  /** Returns once the file has every value that changed before this call. */
-  synchronized void saveIfStale() throws IOException {
-    if (isStale) {
-      var _ = requestSave();
-      saveIfRequested();
-    }
-  }
-
   /** Syncs the segments or only saves the file, if either is due. */
   synchronized void runMaintenance() throws IOException {
     long nowNanos = System.nanoTime();

@@ -86,11 +86,6 @@ final class LogCleaner {
         pendingConfirmation != null
             ? pendingConfirmation
             : new PolicyConfirmation(logs, cleanupGuard, workers::signalCompactor);
-    if (pendingConfirmation == null && !logs.isEmpty()) {
-      // After a crash, only a saved high watermark tells a truncation that a pass may have removed
-      // values for the truncated records. The confirmation limits each pass to that offset.
-      checkpointer.saveIfStale();
-    }
     for (PartitionLog log : logs) {
       if (!log.getPolicy().compacts()
           || log.isCompactionPaused()

@@ -338,7 +338,7 @@ public final class LogReplicator {
   /** Returns false if segments must first be read, so that the fetch is repeated. */
   private boolean truncate(FetchResponse.DivergingEpoch leaderEnd, LocalBroker broker) {
     long previousEndOffset = log.getEndOffset();
-    long commonEndOffset =
+    long offset =
         log.getEpochHistory()
             .findEnd(leaderEnd.epoch(), previousEndOffset)
             .map(end ->
@@ -346,16 +346,7 @@ public final class LogReplicator {
                     ? Math.min(end.endOffset(), leaderEnd.endOffset())
                     : end.endOffset())
             .orElse(leaderEnd.endOffset());
-    long offset =
-        mayHaveCompactedFrom(commonEndOffset)
-            ? Math.min(commonEndOffset, log.getStartOffset())
-            : commonEndOffset;
-    if (!strays.saveCommittedRecords(
-        offset,
-        offset == commonEndOffset
-            ? "its leader lacks them"
-            : "its leader lacks those from offset %d on, which compaction may have preferred to earlier ones"
-                .formatted(commonEndOffset))) {
+    if (!strays.saveCommittedRecords(offset, "its leader lacks them")) {
       return false;
     }
     discarded = null;
@@ -385,16 +376,6 @@ public final class LogReplicator {
         leaderEnd.epoch(),
         leaderEnd.endOffset());
     return true;
-  }
-
-  /**
-   * Whether a record from {@code offset} on may have superseded an earlier one that is now gone.
-   * Without such a record, the log would lack its key. The log's own {@code cleanOffset} does not
-   * cover the passes of a log that it was copied from.
-   */
-  private boolean mayHaveCompactedFrom(long offset) {
-    return offset < log.getCompaction().cleanOffset()
-        || (log.getPolicy().compacts() && offset < log.getHighWatermark());
   }
 
   private boolean tryTruncate(long offset, Executor diskExecutor) {
