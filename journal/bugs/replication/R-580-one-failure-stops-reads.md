@@ -19,3 +19,14 @@
 **Open:** the replicas change during the cut, or the controllers do for a partition of two replicas. The former leader receives the same messages as after that follower's failure, when it must serve, so only the successor could wait.
 But a reassignment erases the former replicas from the metadata, and a new or restarted replica cannot know them. The only rule that needs no such history refuses every DeleteRecords while any two brokers are fenced, which in a large cluster is often.
 Expected to fail: `ReadLeaseTest.formerLeaderWithAFollowerServesNoDeletedRecordAfterAReassignment`.
+
+## DeleteRecords timed out after clean stops
+
+- **Found by:** [an independent test](../../checks/repair-and-deletion-fixes.md) of the fix above, which caused it.
+- **Symptom:** both followers were stopped with SIGTERM, and the leader was restarted. DeleteRecords timed out until a follower returned. Release 0.4.0 succeeds.
+- **Cause:** a restarted leader took itself for a successor. Like stock, the controller fences a stopping broker without leaderships with the record of a failure, so its followers seemed cut off.
+- **Fix:** a leader is a successor only if another broker may have led since its own last epoch. An epoch without a leader does not count, and after a restart the log's `MatchedEpoch` supplies that epoch.
+- **Test:** `ReadLeaseTest.restartedSoleLeaderCompletesADeletionUnlessAnotherBrokerMayHaveLed`.
+- **Cost:** nothing stores whether a follower has fetched, so a sole successor that restarts during the cut acknowledges deletions again, as on stock and in 0.4.0.
+  Expected to fail: `.formerLeaderWithAFollowerServesNoDeletedRecordAfterItsSuccessorRestarts`. Closing that needs one more stored flag for each log.
+- **Rejected by reading:** marking every clean stop with `inControlledShutdown`. The records would differ from stock's, and it would not help under stock controllers.

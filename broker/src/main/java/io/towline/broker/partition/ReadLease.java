@@ -3,6 +3,7 @@ package io.towline.broker.partition;
 import io.towline.metadata.Broker;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.Partition;
+import io.towline.protocol.extension.MatchedEpoch;
 import java.util.Arrays;
 import java.util.List;
 
@@ -21,7 +22,6 @@ final class ReadLease {
 
   private final LocalBroker broker;
   private int leaderEpoch;
-  private int leaderId = Partition.NO_LEADER;
   private int[] replicaIds = BrokerIds.NONE;
   private long confirmationMs = NEVER_MS;
 
@@ -30,21 +30,39 @@ final class ReadLease {
 
   private long replicaRemovalMs = NEVER_MS;
 
-  /** Whether no follower has fetched since the leader changed. Epoch 0 has no former leader. */
+  /**
+   * Whether another broker may have led since a follower last fetched. Epoch 0 has no former leader.
+   */
   private boolean lacksFirstFetch;
 
-  ReadLease(LocalBroker broker) {
+  /** The latest known epoch, and the last broker that is known to have led up to it. */
+  private int lastEpoch;
+
+  private int lastLeaderId = Partition.NO_LEADER;
+
+  /** A replica that has led {@code recoveredEpoch} does not succeed another broker by a restart. */
+  ReadLease(LocalBroker broker, MatchedEpoch recoveredEpoch) {
     this.broker = broker;
+    if (recoveredEpoch.isLeader()) {
+      lastEpoch = recoveredEpoch.epoch();
+      lastLeaderId = broker.getId();
+    }
   }
 
   void applyMetadata(Partition state) {
+    if (state.leaderEpoch() >= lastEpoch) {
+      int leaderId = state.leader() == Partition.NO_LEADER ? lastLeaderId : state.leader();
+      lacksFirstFetch |=
+          state.leaderEpoch() > lastEpoch + 1
+              || (state.leaderEpoch() > lastEpoch && leaderId != lastLeaderId);
+      lastEpoch = state.leaderEpoch();
+      lastLeaderId = leaderId;
+    }
     if (state.leaderEpoch() != leaderEpoch) {
-      lacksFirstFetch |= state.leader() != leaderId || state.leaderEpoch() != leaderEpoch + 1;
       leaderEpoch = state.leaderEpoch();
       confirmationMs = NEVER_MS;
       formerConfirmationMs = broker.getScheduler().getNowMs();
     }
-    leaderId = state.leader();
     if (!Arrays.equals(replicaIds, state.replicas())) {
       if (!Arrays.stream(replicaIds).allMatch(id -> BrokerIds.contains(state.replicas(), id))) {
         replicaRemovalMs = broker.getScheduler().getNowMs();

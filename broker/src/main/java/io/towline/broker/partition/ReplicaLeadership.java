@@ -38,7 +38,7 @@ public final class ReplicaLeadership implements LeaderEffects {
     this.broker = broker;
     this.follower = follower;
     this.proposalSender = proposalSender;
-    readLease = new ReadLease(broker);
+    readLease = new ReadLease(broker, state.getLog().getMatchedEpoch().getValue());
   }
 
   ReadLease getReadLease() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.broker.manager.ReplicaAdmin;
+import io.towline.metadata.Partition;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.data.DeleteRecordsRequest;
@@ -149,6 +150,44 @@ class ReadLeaseTest {
     assertThat(runUntilDone(deleteFirstRecord())).isEqualTo(ErrorCode.NONE);
   }
 
+  /** The controller fences a stopping broker without leaderships as it does a failed one. */
+  @ParameterizedTest
+  @CsvSource({"false, NONE", "true, REQUEST_TIMED_OUT"})
+  void restartedSoleLeaderCompletesADeletionUnlessAnotherBrokerMayHaveLed(
+      boolean hasOtherLeader, ErrorCode expectedError) throws IOException {
+    cluster.setTopicConfig("min.insync.replicas", "1");
+    cluster.electLeader(2, 1, 2, 3);
+    cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
+    cluster.applyRecord(cluster.buildChange().setIsr(new int[] {2}).build());
+    for (int brokerId : new int[] {1, 3}) {
+      fenceBroker(brokerId);
+      cluster.getBroker(brokerId).shutDown();
+    }
+    cluster.getBroker(2).shutDown();
+    if (hasOtherLeader) {
+      cluster.electLeader(1, 1);
+    }
+    restartSecondBrokerAsSoleLeader();
+
+    assertThat(runUntilDone(deleteFirstRecord())).isEqualTo(expectedError);
+  }
+
+  /** Expected to fail: journal/bugs/replication/R-580-one-failure-stops-reads.md. */
+  @Test
+  void formerLeaderWithAFollowerServesNoDeletedRecordAfterItsSuccessorRestarts()
+      throws IOException {
+    deposeLeaderWithAFollower();
+    cluster.setTopicConfig("min.insync.replicas", "1");
+    cluster.getBroker(2).shutDown();
+    restartSecondBrokerAsSoleLeader();
+    assertThat(runUntilDone(deleteFirstRecord())).isEqualTo(ErrorCode.NONE);
+    cluster.controller.isUnreachable = true;
+
+    short errorCode = fetchFromFormerLeader().errorCode();
+
+    assertThatThrownBy(() -> assertThat(errorCode).isNotZero()).isInstanceOf(AssertionError.class);
+  }
+
   /** Exactly one of the two waits: the former leader for its lease, or the successor's deletion. */
   @ParameterizedTest
   @CsvSource({"2, true", "7 8 9, false"})
@@ -196,6 +235,14 @@ class ReadLeaseTest {
     cluster.getBroker(3).isMetadataDelayed = true;
     deposeLeader(cluster.buildChange().setLeader(2).setIsr(new int[] {2}));
     fenceBroker(3);
+  }
+
+  private void restartSecondBrokerAsSoleLeader() throws IOException {
+    cluster.electLeader(Partition.NO_LEADER, 2);
+    cluster.start(2);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    cluster.electLeader(2, 2);
+    cluster.runFor(TIMEOUT_MS / 2);
   }
 
   private void registerController(String id) {
