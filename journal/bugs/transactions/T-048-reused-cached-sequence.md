@@ -58,3 +58,14 @@ Sarama's records that differ only in headers also equal its retry. Expected to f
 - **Tests:** `RetryComparisonTest.comparesWithADeletedBatchAfterACrashDuringItsDeletion`, `.comparesWithACompactedBatchAfterACrash` and `.followersReportADeletionThatHasWaitedForItsReads`.
 - **Cost:** DeleteRecords and retention wait for up to five reads for each idle producer, first on the leader and then on the followers. Such a pass takes two more syncs.
 - **Open:** A checkpoint overwrites the state's file in place. A power loss that tears it loses the checksums of compacted batches. A rename would cost each checkpoint a sync for each log.
+
+## A crash after a move or a truncation
+
+- **Found by:** [an independent test](../../checks/repair-and-deletion-fixes.md) of the fix above.
+- **Symptom:** a compacted log moved to another directory, and the broker was killed. Other records with a compacted batch's sequence were acknowledged with its offset, and not stored.
+- **Cause:** only the saved producer state has those checksums. A move deleted it with the source, and a truncation below its end deletes it too. Only the next checkpoint replaced it.
+- **Fix:** both save and sync the state at once if it has such checksums (`ReplicaLog.hasUnsavedChecksums`). A move deletes its source only afterwards.
+- **Tests:** `RetryComparisonTest.comparesWithACompactedBatchAfterAMoveAndACrash` and `.comparesWithACompactedBatchAfterATruncationAndACrash`.
+- **Cost:** a flush of the log and two syncs on a disk thread, for such a move or truncation.
+- **Open:** a crash between the switch or the truncation and that save still loses them. Closing it needs the checksums in the write-ahead log, or in a file that no truncation invalidates.
+  Expected to fail: `.comparesWithACompactedBatchAfterACrashDuringItsTruncation`.

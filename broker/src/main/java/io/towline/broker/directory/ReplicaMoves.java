@@ -249,12 +249,36 @@ public final class ReplicaMoves {
         && move.replica.switchLog(move.target)) {
       move.source.get().setPolicy(LogPolicy.RETAIN_ALL);
       directories.countMove(move.source.getStore(), move.target.getStore());
-      finishWhenDurable(move, target.getRevision(), move.target.getStore().requestCheckpointSave());
+      finishSwitch(move);
     } else if (isCaughtUp) {
       copyChunkLater(move, progress);
     } else {
       diskExecutor.execute(() -> copyChunk(move, progress));
     }
+  }
+
+  /** The source must outlast the save of the checksums that only its producer state has. */
+  private void finishSwitch(Move move) {
+    PartitionLog target = move.target.get();
+    Revision switched = target.getRevision();
+    boolean hasUnsavedChecksums;
+    synchronized (move.replica) {
+      hasUnsavedChecksums = move.target.hasUnsavedChecksums();
+    }
+    if (!hasUnsavedChecksums) {
+      finishWhenDurable(move, switched, move.target.getStore().requestCheckpointSave());
+      return;
+    }
+    diskExecutor.execute(() -> {
+      try {
+        // The start state is in the write-ahead log, and must precede the flush of the tail.
+        move.target.getStore().commit();
+        target.getRecoveryFiles().saveStateDurably();
+        finishWhenDurable(move, switched, move.target.getStore().requestCheckpointSave());
+      } catch (IOException e) {
+        abandonMove(move, e);
+      }
+    });
   }
 
   private synchronized void finishWhenDurable(Move move, Revision switched, Future<Void> save) {

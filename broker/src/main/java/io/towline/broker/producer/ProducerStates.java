@@ -296,6 +296,12 @@ public final class ProducerStates {
     return offsets.longStream().sorted().toArray();
   }
 
+  /** Whether a cached batch from {@code startOffset} on has a checksum. */
+  public boolean hasChecksumFrom(long startOffset) {
+    return entries.values().stream()
+        .anyMatch(entry -> CachedChecksums.hasChecksumFrom(entry.getChecksums(), startOffset));
+  }
+
   /** Adopts the checksums of {@code earlier}, an earlier state of the same log. */
   void addChecksums(ProducerStates earlier) {
     earlier.entries.forEach((id, saved) -> {

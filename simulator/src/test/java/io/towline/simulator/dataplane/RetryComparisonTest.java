@@ -20,10 +20,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RetryComparisonTest {
   private static final int BATCH_COUNT = 3;
 
-  private final ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);
+  private final ScriptedCluster cluster = new ScriptedCluster(2);
   private final ScriptedBroker first = cluster.getBroker(1);
 
-  RetryComparisonTest() throws IOException {}
+  RetryComparisonTest() throws IOException {
+    cluster.createTopic(1, 1, 2, 3);
+  }
 
   @ParameterizedTest
   @ValueSource(strings = {"CreateTime", "LogAppendTime"})
@@ -41,6 +43,9 @@ class RetryComparisonTest {
     cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
     if (!replica.equals("follower")) {
       cluster.getBroker(2).losePower();
+      if (replica.equals("new replica")) {
+        cluster.getBroker(2).disk.erase(cluster.getBroker(2).paths.getLast());
+      }
       cluster.restartSecondBroker(/* erasesDisk= */ replica.equals("new replica"));
       cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
     }
@@ -97,11 +102,45 @@ class RetryComparisonTest {
     cluster.setTopicConfig("cleanup.policy", "compact");
     writeBatches();
     compactLog(cluster.getBroker(2));
-    cluster.getBroker(2).losePower();
-    cluster.restartSecondBroker(/* erasesDisk= */ false);
-    cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
-    cluster.electLeader(2, 1, 2, 3);
+    crashAndElectSecondBroker();
     assertRetriesAreIdentified(cluster.getBroker(2), /* isReadable= */ false);
+  }
+
+  @Test
+  void comparesWithACompactedBatchAfterAMoveAndACrash() throws IOException {
+    cluster.setTopicConfig("cleanup.policy", "compact");
+    writeBatches();
+    ScriptedBroker second = cluster.getBroker(2);
+    compactLog(second);
+    int targetIndex = 1 - second.paths.indexOf(second.getReplica(0).getStore().getDirectory());
+    second.startMove(targetIndex);
+    cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
+    assertThat(second.getReplica(0).getStore().getDirectory())
+        .isEqualTo(second.paths.get(targetIndex));
+
+    crashAndElectSecondBroker();
+    assertRetriesAreIdentified(second, /* isReadable= */ false);
+  }
+
+  @Test
+  void comparesWithACompactedBatchAfterATruncationAndACrash() throws IOException {
+    truncateSecondBrokerAfterCompaction();
+
+    crashAndElectSecondBroker();
+    assertRetriesAreIdentified(cluster.getBroker(2), /* isReadable= */ false);
+  }
+
+  @Test
+  void comparesWithACompactedBatchAfterACrashDuringItsTruncation() throws IOException {
+    cluster.getBroker(2).dropsDiskTasks = true;
+    truncateSecondBrokerAfterCompaction();
+    cluster.getBroker(2).dropsDiskTasks = false;
+    crashAndElectSecondBroker();
+    ErrorCode error = produce(createBatch(2, 0, "new"));
+
+    // Expected to fail: journal/bugs/transactions/T-048-reused-cached-sequence.md
+    assertThatThrownBy(() -> assertThat(error).isNotEqualTo(ErrorCode.NONE))
+        .isInstanceOf(AssertionError.class);
   }
 
   @ParameterizedTest
@@ -330,16 +369,50 @@ class RetryComparisonTest {
     return third;
   }
 
-  private void compactLog(ScriptedBroker broker) throws IOException {
-    cluster.writeAndCommit(
-        new RecordBatchBuilder()
-            .append(Batches.TIMESTAMP, UTF_8.encode("key"), UTF_8.encode("latest"))
-            .build(0, -1));
+  /** The state that the pass saves ends after an uncommitted record, which broker 2 truncates. */
+  private void truncateSecondBrokerAfterCompaction() throws IOException {
+    cluster.setTopicConfig("cleanup.policy", "compact");
+    writeBatches();
+    writeLatestValue();
+    ScriptedBroker second = cluster.getBroker(2);
+    second.getReplica(0).getLog().roll();
+    cluster.electLeader(2, 1, 2, 3);
     cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
-    PartitionReplica replica = broker.getReplica(0);
-    replica.getLog().roll();
-    replica.getStore().compact(Batches.TIMESTAMP + Duration.ofDays(30).toMillis());
+    second.isIsolated = true;
+    var _ = second.produce(-1, createValue("uncommitted"));
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    second.getReplica(0).getStore().compact(Batches.TIMESTAMP + Duration.ofDays(30).toMillis());
+    assertThat(second.readLog()).containsExactly("latest", "uncommitted");
+    cluster.electLeader(1, 1, 3);
+    second.isIsolated = false;
+    cluster.runFor(ScriptedCluster.MAX_LAG_MS);
+    assertThat(second.readLog()).containsExactly("latest");
+    // A write deletes a saved state that the truncation has invalidated.
+    second.getReplica(0).getLog().flushSegments();
+  }
+
+  private void crashAndElectSecondBroker() throws IOException {
+    cluster.getBroker(2).losePower();
+    cluster.restartSecondBroker(/* erasesDisk= */ false);
+    cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
+    cluster.electLeader(2, 1, 2, 3);
+  }
+
+  private void compactLog(ScriptedBroker broker) throws IOException {
+    writeLatestValue();
+    broker.compactLog(Duration.ofDays(30));
     assertThat(broker.readLog()).containsExactly("latest");
+  }
+
+  private void writeLatestValue() {
+    cluster.writeAndCommit(createValue("latest"));
+    cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
+  }
+
+  private static ByteBuffer createValue(String value) {
+    return new RecordBatchBuilder()
+        .append(Batches.TIMESTAMP, UTF_8.encode("key"), UTF_8.encode(value))
+        .build(0, -1);
   }
 
   private void writeBatches() {

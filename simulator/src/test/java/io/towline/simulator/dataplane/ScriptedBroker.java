@@ -103,6 +103,9 @@ final class ScriptedBroker {
   /** Changes each partition of the fetch responses that this broker receives as a follower. */
   UnaryOperator<FetchResponse.Partition> responseEditor = UnaryOperator.identity();
 
+  /** While set, the disk executor runs no new task, as if a crash preceded it. */
+  boolean dropsDiskTasks;
+
   /** If set, answers the lookups that this broker sends to a stock leader. */
   @Nullable StockLeaderTail stockLeaderTail;
 
@@ -187,7 +190,7 @@ final class ScriptedBroker {
             directories,
             new Environment(
                 scheduler,
-                scheduler,
+                this::executeDiskTask,
                 scheduler,
                 new DirectPeers(() -> isIsolated),
                 new DirectPeers(() -> isIsolated || isCatchUpIsolated),
@@ -351,6 +354,12 @@ final class ScriptedBroker {
   void compactLog(Duration recordAge) throws IOException {
     getReplica(0).getLog().roll();
     getReplica(0).getStore().compact(Batches.TIMESTAMP + recordAge.toMillis());
+  }
+
+  private void executeDiskTask(Runnable task) {
+    if (!dropsDiskTasks) {
+      scheduler.execute(task);
+    }
   }
 
   private void checkReplicaLocks() {

@@ -89,6 +89,13 @@ public final class RecoveryFiles {
     }
   }
 
+  /** Whether a state has been saved or loaded, and no removal has invalidated it. */
+  public boolean hasSavedState() {
+    synchronized (log) {
+      return savedEndOffset >= 0;
+    }
+  }
+
   /** Makes the next checkpoint save the state, even if the log is idle. */
   public void markStateOutdated() {
     synchronized (log) {
@@ -181,8 +188,11 @@ public final class RecoveryFiles {
     }
   }
 
-  /** Saves and syncs the state now, because a replay will no longer be able to restore it. */
-  public void saveStateDurably() throws IOException {
+  /**
+   * Saves and syncs the state now, because a replay will no longer be able to restore it. Calls are
+   * serialized, so that no earlier state replaces a later one.
+   */
+  public synchronized void saveStateDurably() throws IOException {
     markStateOutdated();
     long removalVersion;
     synchronized (log) {

@@ -21,6 +21,7 @@ import io.towline.storage.batch.FillerBatches;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.RemotePrefix;
 import io.towline.storage.stock.StockProducers;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -368,6 +369,9 @@ public final class LogReplicator {
     long endOffset = log.getEndOffset();
     log.setHighWatermark(Math.min(log.getHighWatermark(), endOffset));
     getProducers().truncate(endOffset);
+    if (replicaLog.hasUnsavedChecksums()) {
+      broker.getDiskExecutor().execute(this::saveProducerState);
+    }
     LOG.info(
         "Truncated {} from offset {} to {}: the leader's epoch {} ends at {}",
         replicaLog,
@@ -376,6 +380,15 @@ public final class LogReplicator {
         leaderEnd.epoch(),
         leaderEnd.endOffset());
     return true;
+  }
+
+  /** Blocks, so the caller must not hold the replica's lock. */
+  private void saveProducerState() {
+    try {
+      log.getRecoveryFiles().saveStateDurably();
+    } catch (IOException e) {
+      LOG.warn("Cannot save the producer state of {} after a truncation: {}", replicaLog, e.toString());
+    }
   }
 
   private boolean tryTruncate(long offset, Executor diskExecutor) {
