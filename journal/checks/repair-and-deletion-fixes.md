@@ -15,6 +15,9 @@ Each showed in every run, at least twice, and not without its trigger.
 | DeleteRecords times out after clean stops | With a minimum ISR of 1, stop both followers with SIGTERM, and restart the leader | A broker without leaderships is fenced without `inControlledShutdown`, so `ReadLease` takes it for cut off | Succeeds |
 | An in-sync replica lacks a key after an unclean election | It is killed just after it has finished its copy. Or `cleanup.policy` became `delete` after a copy or a move | `mayHaveCompactedFrom` sees a `cleanOffset` of 0, and an outdated high watermark or policy | Not run |
 
+The new copy was undone, which ends the first two finds and reopens the last for every compacted log (D-560). T-48 and R-580 describe the fixes of the other two.
+On a rerun, those four cases passed, and all 9 variants of the last lacked the key.
+
 ## Runs without a find
 
 | Run | Result |

@@ -31,7 +31,8 @@ final class ReadLease {
   private long replicaRemovalMs = NEVER_MS;
 
   /**
-   * Whether another broker may have led since a follower last fetched. Epoch 0 has no former leader.
+   * Whether another broker may have led since a follower last fetched. Epoch 0 has no former
+   * leader.
    */
   private boolean lacksFirstFetch;
 

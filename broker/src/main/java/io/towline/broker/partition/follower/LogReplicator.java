@@ -387,7 +387,8 @@ public final class LogReplicator {
     try {
       log.getRecoveryFiles().saveStateDurably();
     } catch (IOException e) {
-      LOG.warn("Cannot save the producer state of {} after a truncation: {}", replicaLog, e.toString());
+      LOG.warn(
+          "Cannot save the producer state of {} after a truncation: {}", replicaLog, e.toString());
     }
   }
 
