@@ -286,11 +286,13 @@ class RelaySourceTest {
     restartRelayOnSlowLinks(2, 1000);
     quorum.runFor(1000);
     long startOffset = relay.getView().highWatermark();
+    QuorumNode source = getSource(relay);
+    assertThat(source).isIn(quorum.getFollowers());
 
     for (int round = 0; round < 100; round++) {
       quorum.commitRecord();
       quorum.runFor(100);
-      assertThat(getSource(relay)).isIn(quorum.getFollowers());
+      assertThat(getSource(relay)).isEqualTo(source);
     }
     assertThat(relay.getView().highWatermark()).isGreaterThan(startOffset);
   }

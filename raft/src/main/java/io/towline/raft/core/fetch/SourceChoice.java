@@ -42,6 +42,7 @@ final class SourceChoice {
     boolean isRequestInFlight;
     boolean hasFailed;
     boolean isSlow;
+    boolean hasSlowTransfer;
     long nextProbeMs;
 
     private Source(int nodeId, RaftEndpoint endpoint, boolean isVoter) {
@@ -121,6 +122,7 @@ final class SourceChoice {
   /** Like {@link #recordDelay}, for a source whose response arrives slowly. */
   void recordSlowTransfer(Source source, String reason) {
     recordDelay(source, reason);
+    source.hasSlowTransfer = true;
     source.nextProbeMs = context.clock().getNowMs() + SLOW_TRANSFER_PROBE_DELAY_MS;
   }
 
@@ -138,6 +140,7 @@ final class SourceChoice {
     LOG.info("Accepting {} as a source of metadata again", source);
     source.hasFailed = false;
     source.isSlow = false;
+    source.hasSlowTransfer = false;
   }
 
   private Source getSource(int nodeId, RaftEndpoint endpoint, boolean isVoter) {

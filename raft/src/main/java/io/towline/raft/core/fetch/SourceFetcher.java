@@ -139,7 +139,7 @@ final class SourceFetcher {
           requestHighWatermark(source, QuorumRequests.FETCH_MAX_WAIT_MS);
         }
         break;
-      } else if (source.hasFailed && isReady(source) && clock.hasExpired(source.nextProbeMs)) {
+      } else if (source.hasFailed && isReady(source) && isProbeDue(source)) {
         requestHighWatermark(source, 0);
       }
     }
@@ -221,6 +221,12 @@ final class SourceFetcher {
       choice.recordDelay(
           primary, "it lacks offset %d after %d ms".formatted(targetOffset - 1, maxLagMs));
     }
+  }
+
+  /** On this node's own slow link, each change of source would transfer a response twice. */
+  private boolean isProbeDue(Source source) {
+    return !(source.hasSlowTransfer && primary != null && isBehind())
+        && clock.hasExpired(source.nextProbeMs);
   }
 
   /** The leader takes over a backlog only if that grows, so that a returning zone spares it. */
