@@ -75,6 +75,18 @@ committed transactional records, which the test requires. The cleaner had run, a
 
 A cause that fails one run in a hundred would probably not show in so few passes.
 
+## A stock controller that starts
+
+`ControllerSwapTest`'s secured variant failed once at 0ec22ab35 with `UnknownServerException`. A stock controller gave that answer to a stock broker, after the last Towline node had stopped:
+[M-990](../bugs/migration/M-990-starting-stock-controller-refuses.md). It needs a forwarded request of a user who is no super user, just after a stock controller's start.
+
+| Test | Remedy |
+|---|---|
+| `AdminWorkload`, and the denied creation in `ControllerSwapTest` | `StockAuthorizerRefusals` repeats the change, once for each refusal of that topic in a stock controller's log. Any other such error fails the test, and the outcome is still verified |
+| `SwapScenario`, for the plug-in tests. Not seen to fail | It waits for stock's ACL publisher after a start. Stock logs that just before the load, so a stall of that thread throughout the following waits can still fail it |
+
+The other swap tests have no authorizer, use the super user, or send no request to the restarted stock controller.
+
 ## What can still fail
 
 - Some tests promise that nothing moves with the default timeouts: `PausedVoterTest`, `StalledDiskTest`, the leader epochs of `ControllerSwapTest`, and

@@ -12,6 +12,7 @@ import io.towline.testkit.Leadership;
 import io.towline.testkit.Node;
 import io.towline.testkit.ProducerWorkload;
 import io.towline.testkit.Security;
+import io.towline.testkit.StockAuthorizerRefusals;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -48,6 +49,7 @@ class ControllerSwapTest {
   private Cluster cluster;
   private ProducerWorkload producer;
   private AdminWorkload changes;
+  private StockAuthorizerRefusals refusals;
   private boolean isSecured;
 
   @ParameterizedTest(name = "swap {0} dynamicAndSecured={1}")
@@ -94,6 +96,7 @@ class ControllerSwapTest {
     isSecured = dynamicAndSecured;
     cluster =
         (dynamicAndSecured ? builder.enableDynamicQuorum().enableSecurity() : builder).start();
+    refusals = new StockAuthorizerRefusals(cluster);
     Map<String, String> client = cluster.buildClientProperties(Security.APPLICATION_USER);
     if (isSecured) {
       allowTopics(TOPIC.name());
@@ -184,8 +187,10 @@ class ControllerSwapTest {
     if (isSecured) {
       try (Admin admin =
           Admin.create(Map.copyOf(cluster.buildClientProperties(Security.APPLICATION_USER)))) {
+        var topic = new NewTopic("payroll", 1, (short) 1);
         assertThatThrownBy(() ->
-                admin.createTopics(List.of(new NewTopic("payroll", 1, (short) 1))).all().get())
+                refusals.applyChange(
+                    topic.name(), () -> admin.createTopics(List.of(topic)).all().get()))
             .hasCauseInstanceOf(TopicAuthorizationException.class);
       }
     }

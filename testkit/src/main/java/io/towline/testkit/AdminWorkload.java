@@ -4,6 +4,7 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.topic.DeleteTopicsRequest;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,6 +32,7 @@ public final class AdminWorkload extends Workload {
 
   private final Cluster cluster;
   private final Admin admin;
+  private final StockAuthorizerRefusals refusals;
   private final Optional<WireCredentials> credentials;
   private final Map<String, String> expectedConfigValues = new ConcurrentHashMap<>();
   private final AtomicLong acknowledgedCount = new AtomicLong();
@@ -38,6 +40,7 @@ public final class AdminWorkload extends Workload {
   private AdminWorkload(Cluster cluster, String user) {
     super(INTERVAL);
     this.cluster = cluster;
+    refusals = new StockAuthorizerRefusals(cluster);
     credentials = WireCredentials.load(cluster.buildSecurityProperties(user));
     admin = Admin.create(Map.copyOf(cluster.buildClientProperties(user)));
   }
@@ -77,8 +80,15 @@ public final class AdminWorkload extends Workload {
       var operation =
           new AlterConfigOp(
               new ConfigEntry(CONFIG_KEY, Integer.toString(index)), AlterConfigOp.OpType.SET);
-      AdminOperations.applyChange(() ->
-          admin.incrementalAlterConfigs(Map.of(createResource(topic), List.of(operation))).all());
+      var operations =
+          Map.<ConfigResource, Collection<AlterConfigOp>>of(
+              createResource(topic), List.of(operation));
+      refusals.applyChange(
+          topic,
+          () -> {
+            AdminOperations.applyChange(() -> admin.incrementalAlterConfigs(operations).all());
+            return true;
+          });
       acknowledgedCount.incrementAndGet();
       expectedConfigValues.put(topic, Integer.toString(index));
     } else {
@@ -93,6 +103,7 @@ public final class AdminWorkload extends Workload {
 
   private void createTopic(String topic) throws ExecutionException, InterruptedException {
     applyChange(
+        topic,
         () -> admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1))).all(),
         TopicExistsException.class);
   }
@@ -106,6 +117,7 @@ public final class AdminWorkload extends Workload {
     if (!hasStockController()) {
       boolean isConfirmed =
           applyChange(
+              topic,
               () -> admin.deleteTopics(List.of(topic)).all(),
               UnknownTopicOrPartitionException.class);
       if (isConfirmed || !hasStockController()) {
@@ -133,7 +145,7 @@ public final class AdminWorkload extends Workload {
         // The final check requires that the topic is gone.
         return true;
       }
-      // Stock answers so while it starts and its authorizer has no ACLs yet.
+      // Stock answers so while it starts and its authorizer has no ACLs yet (M-990).
       boolean isStockStarting =
           error == ErrorCode.UNKNOWN_SERVER_ERROR && controller.getDistribution().isStock();
       if (!error.isRetriable() && !isStockStarting) {
@@ -160,10 +172,15 @@ public final class AdminWorkload extends Workload {
 
   /** Returns false if the change ended with {@code duplicateError}. */
   private boolean applyChange(
-      Supplier<KafkaFuture<Void>> change, Class<? extends ApiException> duplicateError)
+      String topic,
+      Supplier<KafkaFuture<Void>> change,
+      Class<? extends ApiException> duplicateError)
       throws ExecutionException, InterruptedException {
     boolean isConfirmed =
-        AdminOperations.applyChange(admin, change, duplicateError, cluster::hasStockNode);
+        refusals.applyChange(
+            topic,
+            () ->
+                AdminOperations.applyChange(admin, change, duplicateError, cluster::hasStockNode));
     if (isConfirmed) {
       acknowledgedCount.incrementAndGet();
     }

@@ -42,9 +42,10 @@ public final class Leadership {
 
   /**
    * Stock fetches before it has replayed its own log. A SIGTERM then closes the log under that
-   * replay, which stock reports as a fatal fault. Its last publisher starts after the replay.
+   * replay, which stock reports as a fatal fault. Its last publisher starts after the replay, and
+   * loads the ACLs.
    */
-  private static void waitForStockReplay(Cluster cluster) {
+  public static void waitForStockReplay(Cluster cluster) {
     for (Node node : cluster.getControllers()) {
       if (node.isStarted() && node.getDistribution().isStock()) {
         cluster.waitUntil(

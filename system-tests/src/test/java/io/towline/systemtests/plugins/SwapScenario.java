@@ -6,6 +6,7 @@ import io.towline.testkit.ChildProcess;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
+import io.towline.testkit.Leadership;
 import io.towline.testkit.Node;
 import io.towline.testkit.ProducerWorkload;
 import io.towline.testkit.Security;
@@ -181,6 +182,8 @@ final class SwapScenario {
         runCommand("checkpoint", node, environment);
       }
       node.start(distribution);
+      // A stock controller refuses all but super users until it has loaded its ACLs (M-990).
+      Leadership.waitForStockReplay(cluster);
       cluster.waitUntilServing();
       cluster.waitUntil(
           "all replicas to be in sync",
