@@ -185,6 +185,8 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Release 0.4.0 on one machine](measurements/release-0.4.0-one-machine.md)
 - [The three scale failures with and without relays](measurements/scale-failures-with-relays.md)
 - [Metadata delivery on shaped links, before relays](measurements/shaped-link-baseline.md)
+- [A rebalance on 306 brokers, beside 0.4.0 and stock](measurements/rebalance-at-306-brokers.md)
+- [A zone's loss and return at 1,008 brokers](measurements/zone-loss-at-1008-brokers.md)
 - [Where a rebalance's time goes](measurements/where-time-goes.md)
 
 ## Checks and reviews

@@ -87,6 +87,8 @@ A cause that fails one run in a hundred would probably not show in so few passes
 
 The other swap tests have no authorizer, use the super user, or send no request to the restarted stock controller.
 
+An independent reading of 3f0c67780 found its exemption for M-990 narrow: each repetition needs its own entry in a stock controller's log, and the final checks are unchanged.
+
 ## What can still fail
 
 - Some tests promise that nothing moves with the default timeouts: `PausedVoterTest`, `StalledDiskTest`, the leader epochs of `ControllerSwapTest`, and

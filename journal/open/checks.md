@@ -21,7 +21,6 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
   stayed offline with diverged logs, which matches R-8. The harness now [applies the remedy](../checks/chance-failures.md#randomfaulttest-under-load) there.
 - After a rollback, a stock controller did not end four reassignments. One all-stock control did not show that, although stock is known to do so after a new target ([check](../checks/relays-0.4.0.md)).
 - A delegation-token case of `SecuredClusterTest` timed out once with an authorizer plug-in and a principal builder. That was not traced.
-- A zone's partition at 300 brokers stalled producers with short timeouts for 12.5 s, and a zone's leaderships at 1,008 took 25 s to move ([runs](../measurements/release-0.4.0-at-scale.md)). Neither was traced.
 - `towline train` failed once on saturated cores, after an election. A broker once exited after a pause as its tester's shell ended, without a kept log.
 - Two outages in docs/known-issues.md have no bug id or expected-to-fail test: nothing expires by age after a start, and writes wait for many copies.
 
@@ -46,7 +45,7 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 
 ## Outages at the limits without a test
 
-- [Q-643](../bugs/quorum/Q-643-zone-loss-at-scale.md): the duration of a zone's return at 1,008 brokers, and a suspicion at the start of an overload. Both depend on real processors.
+- [Q-643](../bugs/quorum/Q-643-zone-loss-at-scale.md): the duration of a zone's failover, stop and return at 1,008 brokers, and a suspicion at the start of an overload. Both depend on real processors.
 - [R-660](../bugs/replication/R-660-uneven-leaders-after-failover.md): uneven leader traffic after a failover during a rebalance, which was not traced.
 - [D-652](../bugs/storage/D-652-no-free-inodes.md): a volume without free inodes. The simulated disk has no such limit.
 - [D-661](../bugs/storage/D-661-one-directory-delays-others.md): a stalled or full directory delays the others.
@@ -63,4 +62,4 @@ These leads come from the source of 0.4.0. They have no test, and were not check
 - `TaskAssignor` ignores the size of reported task offsets and the process of a former host, so a task can start on the older state.
 - A Produce request that a full broker refuses as a whole may hide another partition's new leader from aiokafka.
 - `preflight` passes a `towline.http.listener` that cannot be bound. The start then converts the logs and exits with 2.
-- Readmission after a zone's pause may not converge at 1,000 brokers, since each leader spends its 20 proposals on suspects (`IsrProposals`).
+- Readmission after a zone's pause was changed by reading, and has not run on 1,000 real brokers.

@@ -3,6 +3,25 @@
 Each target is met, missed or not measured. A ratio compares with tuned stock 4.4.0. The runs are those [on separate machines](../measurements/release-0.4.0-at-scale.md) and
 [on one](../measurements/release-0.4.0-one-machine.md). The last product change is 51317ace.
 
+## Targets since that release
+
+These replace the rows below that have the same subject. [306 brokers](../measurements/rebalance-at-306-brokers.md) and [1,008](../measurements/zone-loss-at-1008-brokers.md) have the runs, and [speed-gaps.md](speed-gaps.md) the obstacles.
+
+| Target | State | Figure | Commit |
+|---|---|---|---|
+| 1,000 simulated stock brokers: a probe's p99 no longer than in 0.3.0 | Met | 77 against 100 ms on the last broker. Its commit alone takes 54 against 40 | c6f1ce232 |
+| Their burst no longer than in 0.3.0 | Missed | 610 against 525 ms; 0.4.0 took 840 | c6f1ce232 |
+| 300 stock brokers: last broker's p99 2x, duration 1x | Not measured | Their pacing is unchanged, and had missed both | |
+| 18 stock brokers: 1x for both | Within the noise, in one cluster | 0.94x and 1.08x | |
+| 1,008 Towline brokers: twice the limit | Missed | 3.6 s, or 7.5 times | f927f3228 |
+| 300 Towline brokers: twice the limit; acknowledged p99 4x; last broker's p99 20x | Missed | 2.3 s; 2.3x; 9.6x, on 306 brokers that shared machines | 0ec22ab35 |
+| A lost zone of 1,008 brokers: no exit, second election or operator, and every record read back | Met in one run | | d9b009703 |
+| Its longest produce latency 5 s; full ISRs in 20 s | Missed | 6.0 s; 89 s | d9b009703 |
+| Another broker's failover meanwhile: 2 s | Met by the controller's log | Fenced after 0.4 s | d9b009703 |
+| A rack's restart at 1,008 brokers | Missed | All were released, but the controller changed once, and producers waited 5.5 s. That run lacked the fix of Q-800 | f927f3228 |
+| K12 | Partly met | Its three cases pass. [Q-740](../bugs/quorum/Q-740-atomic-steps-are-unbounded.md) and [Q-643](../bugs/quorum/Q-643-zone-loss-at-scale.md) are open | ace2b3bf5 |
+| K13 | Met on simulated brokers | Its three cases and the three scale failures pass, once each | 8e4c9db6d |
+
 ## Known losses
 
 | Target | State | Figure | Commit |

@@ -1,6 +1,7 @@
 package io.towline.raft.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.Records;
 import io.towline.protocol.Uuid;
@@ -28,6 +29,7 @@ import io.towline.raft.core.model.VoterSet;
 import io.towline.storage.EpochCache;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -66,6 +68,24 @@ class EarlySnapshotTest {
     } else {
       assertThat(decision).isEqualTo(new FetchDecision.Serve(end.endOffset()));
     }
+  }
+
+  // Expected to fail: journal/bugs/quorum/Q-801-returning-zone-downloads-snapshots.md
+  @Test
+  void leaderServesItsLogToASenderFromBeforeItsFirstSnapshotsEpoch() {
+    var end = new LogPosition(20, 2);
+    var log =
+        new LogView(
+            0,
+            end,
+            EpochCache.EMPTY.assign(1, 0).assign(2, 10),
+            List.of(new SnapshotFile(end, 100_000_000)),
+            LogTail.EMPTY);
+
+    FetchDecision decision = decideResponse(log, (short) 18, -1);
+
+    assertThatThrownBy(() -> assertThat(decision).isEqualTo(new FetchDecision.Serve(20)))
+        .isInstanceOf(AssertionError.class);
   }
 
   /** The sender's log ends at offset 10 of epoch 1. */
