@@ -50,3 +50,47 @@ Removing each fix makes a new test fail, for D-560, T-48, R-580 and N-700. The l
 - A replica that restarts at a stock leader's start offset drops the state of batches that it had deleted itself. Their retries got `UNKNOWN_SERVER_ERROR` in one random run.
 - A stopping leader counts as stopped once it is fenced. It exited before that in both runs, but nothing in `ReadLease` ensures this order.
 - Not run: power losses, a repair beside only stock peers, two replicas with a combined sole controller, and a stray of a whole log that does not fit.
+
+## Second test: the fixes of these finds
+
+Another independent test ran on 679d11fd3, on real processes, for about 15 minutes. It covered eab6bea91, 88e6f693a and 27fce22d3.
+
+### Find
+
+**A concurrent DeleteRecords cancels the save of the producer state (RP20, T-48).** After a kill, other records with a compacted batch's sequence are acknowledged with its offset, and not stored.
+`RecoveryFiles.saveStateDurably` returns without a save if any removal overlaps its flush, also one at the log's start. Its callers go on: a move deletes its source, and a pass removes the batch.
+
+| A `compact,delete` log with continuous DeleteRecords requests | Wrong answers | Without those requests |
+|---|---|---|
+| Kill just after a move has logged its end | 6 of 66 moves | 0 of 144 |
+| Kill 1 or 2 s after that | 0 of 84. In the 60 at 2 s, 6 saves were skipped, and a later save replaced each | |
+| Kill just after a pass, without a move | 2 of 120 passes | 0 of 210 |
+| Kill 1 s after a pass | 0 of 60 | |
+
+The documented crash *before* the end of a move also showed, for 2 logs in 3 kills.
+
+### Runs without a find
+
+| Run | Result |
+|---|---|
+| A sole leader with cleanly stopped followers, 2 or 3 replicas, under a Towline and a stock 4.4.0 controller. It was killed, stopped, killed twice, killed after a move or with its controller, restarted without its metadata, paused, or cut off | All 110 deletions after these faults succeeded, and reads started at the new offset |
+| 621 moves of compacted logs, two thirds of the logs with idempotent producers under load, and 69 kills | No record was lost or repeated. All 5,229 retries got their offsets |
+| A truncation after an unclean election and a kill 0.3, 1 or 3 s later, with and without later appends | In 9 of 9 logs, the retry got its offset and other records were refused |
+| A damaged leader after an unclean election, and a second unclean election, once each | 30 of 30 and 100 of 100 keys are served |
+| 37 kills, stops, pauses, moves, reassignments and elections | 11,379 records, 949 deletions, 4,475 retries and 3,657 reused sequences, without a wrong answer |
+
+### Review of tests
+
+With the three fixes removed together, the new tests of each fail.
+
+| Changed test | As strict as before? |
+|---|---|
+| `CompactedRepairTest.followerRegainsTheValuesThatItHasCompactedForDiscardedRecords` | No, as D-560 says: it is an expected failure, without its move, its crash and its final repair |
+| `CompactedRepairTest.keepsTheValuesThatThePeerHasCompactedForDiscardedRecords` | Yes. It asserts its premise again, and the peer counts as reliable. That peer has now truncated, so the test no longer repairs from a diverged log |
+| `RetryComparisonTest`, `TombstoneReplicationTest` | Yes. Only their set-ups changed |
+
+### Leads
+
+- The save after a truncation can be skipped in the same way, and so can any save during a deletion by retention.
+- A sole leader that applies its fencing and its return in one metadata image skips an epoch, and should then time out DeleteRecords. 4 pauses and 4 cuts did not cause that.
+- Not run: power losses, a full disk during the save, transactions during moves, and the documented restart of a successor during a cut.
