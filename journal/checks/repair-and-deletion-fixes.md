@@ -62,7 +62,7 @@ Another independent test ran on 679d11fd3, on real processes, for about 15 minut
 
 | A `compact,delete` log with continuous DeleteRecords requests | Wrong answers | Without those requests |
 |---|---|---|
-| Kill just after a move has logged its end | 6 of 66 moves | 0 of 144 |
+| Kill just after a move has logged its end | 6 of 66 moves | 0 of 48, and 0 of 96 under `compact` alone |
 | Kill 1 or 2 s after that | 0 of 84. In the 60 at 2 s, 6 saves were skipped, and a later save replaced each | |
 | Kill just after a pass, without a move | 2 of 120 passes | 0 of 210 |
 | Kill 1 s after a pass | 0 of 60 | |
