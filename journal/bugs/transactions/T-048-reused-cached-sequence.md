@@ -69,3 +69,12 @@ Sarama's records that differ only in headers also equal its retry. Expected to f
 - **Cost:** a flush of the log and two syncs on a disk thread, for such a move or truncation.
 - **Open:** a crash between the switch or the truncation and that save still loses them. Closing it needs the checksums in the write-ahead log, or in a file that no truncation invalidates.
   Expected to fail: `.comparesWithACompactedBatchAfterACrashDuringItsTruncation`.
+
+## A deletion during the save
+
+- **Found by:** an independent test of the fix above.
+- **Symptom:** with concurrent DeleteRecords requests, 6 of 66 finished moves had no saved producer state, so a crash lost the checksums.
+- **Cause:** `RecoveryFiles.saveStateDurably` returned without a save if records were removed during its flush. A truncation's save and a compaction pass had the same gap.
+- **Fix:** it repeats the save until no removal intervenes, or the log is detached.
+- **Test:** `LogStoreTest.savesTheStateDurablyDespiteAConcurrentPrefixDeletion`.
+- **Cost:** one more snapshot and flush for each such removal. The number of attempts has no bound.

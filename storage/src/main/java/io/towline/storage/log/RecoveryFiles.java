@@ -193,6 +193,14 @@ public final class RecoveryFiles {
    * serialized, so that no earlier state replaces a later one.
    */
   public synchronized void saveStateDurably() throws IOException {
+    boolean needsRetry;
+    do {
+      needsRetry = !trySaveStateDurably();
+    } while (needsRetry);
+  }
+
+  /** Returns false if a concurrent removal has prevented the save. */
+  private boolean trySaveStateDurably() throws IOException {
     markStateOutdated();
     long removalVersion;
     synchronized (log) {
@@ -202,9 +210,16 @@ public final class RecoveryFiles {
     log.flushSegments();
     log.writeLock.lock();
     try {
-      if (state != null && !log.isDetached() && saveState(state, removalVersion)) {
+      if (state == null || log.isDetached()) {
+        return true;
+      }
+      if (saveState(state, removalVersion)) {
         durableSaveCount.incrementAndGet();
         StateFile.syncFile(log);
+        return true;
+      }
+      synchronized (log) {
+        return log.lastRemovalVersion == removalVersion;
       }
     } finally {
       log.writeLock.unlock();
