@@ -2,6 +2,7 @@ package io.towline.broker.share;
 
 import io.towline.broker.peer.PeerClient;
 import io.towline.broker.replication.Peers;
+import io.towline.config.concurrent.Scheduler;
 import io.towline.metadata.Broker;
 import io.towline.network.Futures;
 import io.towline.network.VersionRange;
@@ -47,8 +48,7 @@ final class IsolationLeases {
 
   /** Calls back with whether the lease is granted, in a later task of the context's scheduler. */
   void sendSignal(IsolationLeaseSignal signal, Consumer<Boolean> callback) {
-    Consumer<ErrorCode> errorHandler =
-        error -> context.scheduler.execute(() -> callback.accept(isGranted(error)));
+    Consumer<ErrorCode> errorHandler = createErrorHandler(context.scheduler, callback);
     int arbiterId = selectArbiterId(signal);
     if (arbiterId == getLocalId()) {
       errorHandler.accept(applySignal(signal));
@@ -61,6 +61,17 @@ final class IsolationLeases {
                 response == null
                     ? ErrorCode.REQUEST_TIMED_OUT
                     : ErrorCode.forCode(response.errorCode())));
+  }
+
+  /**
+   * Returns the handler for the result of a signal that is sent now. A grant counts only within
+   * {@link #TIMEOUT_MS}, so that its first renewal precedes its expiry at the arbiter.
+   */
+  static Consumer<ErrorCode> createErrorHandler(Scheduler scheduler, Consumer<Boolean> callback) {
+    long deadlineMs = scheduler.getNowMs() + TIMEOUT_MS;
+    return error ->
+        scheduler.execute(
+            () -> callback.accept(isGranted(error) && scheduler.getNowMs() <= deadlineMs));
   }
 
   /** Serves {@code signal} as its member's arbiter. */
