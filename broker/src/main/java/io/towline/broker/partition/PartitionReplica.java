@@ -170,8 +170,13 @@ public final class PartitionReplica {
 
   /** Applies {@code newPolicy} from an image in which the partition's state is unchanged. */
   public synchronized void setPolicy(TopicPolicy newPolicy) {
+    int previousMinIsrSize = state.getMinIsrSize();
     state.setPolicy(newPolicy);
     if (leader != null) {
+      if (state.getMinIsrSize() > previousMinIsrSize) {
+        // A follower with a queued rejoin must report its position again to bypass the queue.
+        state.notifyWatchers(ReplicaWatcher.Change.STATE);
+      }
       leader.advanceHighWatermark();
     }
   }

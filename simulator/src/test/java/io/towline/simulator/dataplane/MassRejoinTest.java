@@ -66,6 +66,20 @@ class MassRejoinTest {
         .allSatisfy(partition -> assertThat(partition.isr()).hasSize(3));
   }
 
+  /** a raised minimum ISR did not end the wait in the queue. */
+  @Test
+  void proposesTheWaitingRejoinsUrgentlyAfterTheMinimumRisesAboveTheIsr() {
+    cluster.setTopicConfig("min.insync.replicas", "3");
+    cluster.runFor(1_000);
+    // The 20 pending expansions keep failing, so the queue does not advance.
+    cluster.controller.failsRequest =
+        request -> request.topics().getFirst().partitions().size() == 20;
+    cluster.controller.isUnreachable = false;
+    cluster.runFor(300);
+
+    assertThat(proposedIndexes).doesNotHaveDuplicates().hasSize(PARTITION_COUNT - 20);
+  }
+
   @Test
   void proposesNoWaitingRejoinOfAReplacedProcess() {
     cluster.getBroker(2).isMetadataDelayed = true;

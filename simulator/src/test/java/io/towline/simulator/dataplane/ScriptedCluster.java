@@ -273,10 +273,16 @@ final class ScriptedCluster {
     /** A proposal with this member gets INELIGIBLE_REPLICA. */
     int ineligibleBrokerId = -1;
 
+    /** Selects the requests that fail as if the controller were unreachable. */
+    Predicate<AlterPartitionRequest> failsRequest = _ -> false;
+
     @Override
     public <R extends Response> CompletableFuture<R> send(
         Request<R> request, Predicate<R> isNotController, int timeoutMs, Runnable retryListener) {
-      if (isUnreachable || (isDeposed && !(request instanceof AlterPartitionRequest))) {
+      if (isUnreachable
+          || (request instanceof AlterPartitionRequest proposals
+              ? failsRequest.test(proposals)
+              : isDeposed)) {
         return CompletableFuture.failedFuture(new IOException("No controller"));
       }
       ByteBuffer response =
