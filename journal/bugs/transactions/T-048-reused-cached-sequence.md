@@ -73,7 +73,7 @@ Sarama's records that differ only in headers also equal its retry. Expected to f
 ## A deletion during the save
 
 - **Found by:** an independent test of the fix above.
-- **Symptom:** with concurrent DeleteRecords requests, 6 of 66 finished moves had no saved producer state, so a crash lost the checksums.
+- **Symptom:** with concurrent DeleteRecords requests, 6 of 66 finished moves had no saved producer state, so a crash lost the checksums. So did 2 of 120 compaction passes.
 - **Cause:** `RecoveryFiles.saveStateDurably` returned without a save if records were removed during its flush. A truncation's save and a compaction pass had the same gap.
 - **Fix:** it repeats the save until no removal intervenes, or the log is detached.
 - **Test:** `LogStoreTest.savesTheStateDurablyDespiteAConcurrentPrefixDeletion`.
