@@ -201,6 +201,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Independent test of listings, regained partitions and stock-only features](checks/groups-0.4.0.md)
 - [Independent test of handovers, backlog marks, leases and exit proofs](checks/handovers-and-proofs.md)
 - [Independent test of handovers under the tree, and of catch-up](checks/handovers-and-catch-up.md)
+- [Independent test of slow links, delegated listings and share positions](checks/slow-links-and-listings.md)
 - [Independent test of the data path's fixes](checks/data-path-fixes.md)
 - [Known failures and their tests](checks/known-failures.md)
 - [Independent test of the last fixes and changed tests of 0.4.0](checks/last-fixes-0.4.0.md)
