@@ -8,3 +8,12 @@
   The deleted records' epochs are gone with them. Expected to fail: `FormerLogsTest.findsThatAnOlderLogHasReplacedDeletedRecords`.
 - **Cost:** one write when a leader first loads such a state.
 - **Test:** `FormerLogsTest.findsALossBelowAPositionAtTheLogStart`.
+
+## After a restart of the emptied log's leader
+
+- **Found by:** an independent test of the fix above.
+- **Symptom:** the group still skipped records in 62 and 53 of 90 partitions.
+- **Cause:** epochs come only from batches, so an emptied log has none after a restart, and the write again had none.
+- **Fix:** the current leader epoch is then the upper bound.
+- **Test:** `FormerLogsTest.findsALossBelowThePositionInAnEmptiedLogWithoutEpochs`.
+- **Rerun:** no partition skipped or repeated a record (one run).

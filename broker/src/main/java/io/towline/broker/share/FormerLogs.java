@@ -88,12 +88,15 @@ final class FormerLogs {
 
   /**
    * Returns the latest epochs of the records below {@code endOffset}. If all of those are deleted,
-   * the log's first epoch is an upper bound of theirs.
+   * the log's first epoch is an upper bound of theirs. An emptied log has none after a restart, and
+   * {@code leaderEpoch} is then the bound.
    */
-  static ShareLogEpochs describeEpochs(EpochCache history, long endOffset) {
+  static ShareLogEpochs describeEpochs(EpochCache history, long endOffset, int leaderEpoch) {
     List<EpochCache.Entry> entries = history.truncateFromEnd(endOffset).entries();
-    if (entries.isEmpty() && endOffset > 0 && !history.entries().isEmpty()) {
-      entries = List.of(new EpochCache.Entry(history.entries().getFirst().epoch(), endOffset));
+    if (entries.isEmpty() && endOffset > 0) {
+      int maxEpoch =
+          history.entries().isEmpty() ? leaderEpoch : history.entries().getFirst().epoch();
+      entries = List.of(new EpochCache.Entry(maxEpoch, endOffset));
     }
     return new ShareLogEpochs(
         entries.stream()

@@ -247,7 +247,8 @@ final class StateSync {
         StateBatches.mergeBatches(unstoredChanges, current.takeChanges(), startOffset);
     unstoredLetters.addAll(current.takeDeadLetters());
     ShareLogEpochs logEpochs =
-        FormerLogs.describeEpochs(replica.getLog().getEpochHistory(), current.getEndOffset());
+        FormerLogs.describeEpochs(
+            replica.getLog().getEpochHistory(), current.getEndOffset(), replica.getLeaderEpoch());
     if (unstoredChanges.isEmpty()
         && startOffset == storedStartOffset
         && !(needsLogEpochs && logEpochs.isKnown())) {

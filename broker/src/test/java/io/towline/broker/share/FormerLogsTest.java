@@ -12,6 +12,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FormerLogsTest {
+  private static final int LEADER_EPOCH = 100;
+
   /**
    * Each log is the list of its records' epochs. Any replica can be elected, or copy the leader.
    */
@@ -43,7 +45,8 @@ class FormerLogsTest {
               .findFirst()
               .orElse(shorterSize);
 
-      ShareLogEpochs stored = FormerLogs.describeEpochs(createHistory(former), former.size());
+      ShareLogEpochs stored =
+          FormerLogs.describeEpochs(createHistory(former), former.size(), LEADER_EPOCH);
 
       assertThat(FormerLogs.findCommonEnd(createHistory(current), current.size(), stored))
           .as("former=%s current=%s", former, current)
@@ -53,7 +56,8 @@ class FormerLogsTest {
 
   @Test
   void findsNoLossInALogWhoseStartHasPassedTheStoredEpochs() {
-    ShareLogEpochs stored = FormerLogs.describeEpochs(createHistory(List.of(0, 0, 1)), 3);
+    ShareLogEpochs stored =
+        FormerLogs.describeEpochs(createHistory(List.of(0, 0, 1)), 3, LEADER_EPOCH);
 
     assertThat(FormerLogs.findCommonEnd(EpochCache.EMPTY.assign(7, 50), 60, stored)).isEqualTo(3);
     assertThat(FormerLogs.findCommonEnd(EpochCache.EMPTY, 60, stored)).isEqualTo(3);
@@ -63,7 +67,7 @@ class FormerLogsTest {
   void findsALossBelowAPositionAtTheLogStart() {
     EpochCache purged = createHistory(List.of(0, 0, 1, 1)).assign(2, 4).truncateFromStart(4);
 
-    ShareLogEpochs stored = FormerLogs.describeEpochs(purged, 4);
+    ShareLogEpochs stored = FormerLogs.describeEpochs(purged, 4, LEADER_EPOCH);
 
     assertThat(stored.coversOffsetsBelow(4)).isTrue();
     assertThat(FormerLogs.findCommonEnd(createHistory(List.of(0, 0, 3, 3, 3)), 5, stored))
@@ -73,11 +77,25 @@ class FormerLogsTest {
         .isEqualTo(4);
   }
 
+  @Test
+  void findsALossBelowThePositionInAnEmptiedLogWithoutEpochs() {
+    ShareLogEpochs stored = FormerLogs.describeEpochs(EpochCache.EMPTY, 4, /* leaderEpoch= */ 2);
+
+    assertThat(stored.coversOffsetsBelow(4)).isTrue();
+    assertThat(FormerLogs.findCommonEnd(createHistory(List.of(0, 0, 3, 3, 3)), 5, stored))
+        .isEqualTo(2);
+    // These logs have lost no record.
+    assertThat(FormerLogs.findCommonEnd(createHistory(List.of(0, 0, 1, 1, 3)), 5, stored))
+        .isEqualTo(4);
+    assertThat(FormerLogs.findCommonEnd(EpochCache.EMPTY.assign(3, 4), 5, stored)).isEqualTo(4);
+    assertThat(FormerLogs.findCommonEnd(EpochCache.EMPTY, 4, stored)).isEqualTo(4);
+  }
+
   // Expected to fail: journal/bugs/transactions/T-751-position-at-log-start.md
   @Test
   void findsThatAnOlderLogHasReplacedDeletedRecords() {
     EpochCache purged = createHistory(List.of(0, 0, 1, 1)).truncateFromStart(4);
-    ShareLogEpochs stored = FormerLogs.describeEpochs(purged, 4);
+    ShareLogEpochs stored = FormerLogs.describeEpochs(purged, 4, LEADER_EPOCH);
 
     long commonEndOffset = FormerLogs.findCommonEnd(createHistory(List.of(0, 0, 0, 0)), 4, stored);
 
