@@ -34,6 +34,8 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 - Just after its restart beside stock replicas, a Towline broker answered four retries of older batches of a deleted range with OUT_OF_ORDER_SEQUENCE_NUMBER ([check](../checks/order-and-rollback-fixes.md)).
   That is probably the limit of a described producer state. It was neither confirmed nor compared with 0.4.0.
 - While a broker without replicas was paused, a Java admin client got TOPIC_ALREADY_EXISTS within a second of that topic's acknowledged deletion, in 1 of 5 runs under heavy load. That was not traced.
+- `RecoveryFiles.saveStateDurably` repeats without a limit while deletions overlap it. By reading, continuous deletions in one log could hold a disk thread; 282 saves beside deletions did not.
+- No independent test has covered 66d2c5238, 115297024, 355bbdf43, 614b4e35d or bb40e0448, other than by a rerun of the scripts that found their bugs.
 - The fault harness has no Java client before 3.9, and no transactions beside stock brokers.
 
 ## Bugs of the status page and the tools without a test

@@ -19,6 +19,7 @@ These replace the rows below that have the same subject. [306 brokers](../measur
 | Its longest produce latency 5 s; full ISRs in 20 s | Missed | 6.0 s; 89 s | d9b009703 |
 | Another broker's failover meanwhile: 2 s | Met by the controller's log | Fenced after 0.4 s | d9b009703 |
 | A rack's restart at 1,008 brokers | Missed | All were released, but the controller changed once, and producers waited 5.5 s. That run lacked the fix of Q-800 | f927f3228 |
+| No reproduction that passed on 0.4.0 fails | Missed | `known/listing-after-pause` fails. In all, 359 of 392 adapted cases pass, without the three of `zones`; one lacked its earlier release | d9b009703 |
 | K12 | Partly met | Its three cases pass. [Q-740](../bugs/quorum/Q-740-atomic-steps-are-unbounded.md) and [Q-643](../bugs/quorum/Q-643-zone-loss-at-scale.md) are open | ace2b3bf5 |
 | K13 | Met on simulated brokers | Its three cases and the three scale failures pass, once each | 8e4c9db6d |
 
