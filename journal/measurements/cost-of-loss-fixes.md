@@ -17,3 +17,18 @@ The small writes are `bench/data-load bench/workloads/data-small.properties OUTP
 Small writes and the probe are unchanged. The rebalance's median is 21% longer in six samples each, with overlapping ranges, so a cost is likely but not shown.
 Candidates are the [matched epoch](../decisions/controller/matched-epoch.md), which adds a write-ahead log entry for each replica and election, and the two further thread hand-offs of a forwarded request. Neither was timed alone. Those hand-offs [later proved too short](../decisions/delivery/rebalance-path.md#where-the-time-goes) to explain it, and are removed.
 Failover gaps, preferred elections and share groups were not timed.
+
+## After the work on speed and scale
+
+Release 0.4.0 and 86fb16757 alternated three times on an idle machine, with the same workloads and shorter warm-ups. No acknowledged record was missing. The rebalance's figures are the median (range) of nine.
+
+| | 0.4.0 | 86fb16757 |
+|---|---|---|
+| Rebalance | 463 (321-568) | 495 (356-673) |
+| Probe on the last broker, p99 | 97 (85-156) | **152** (70-210) |
+| Produce p99 | 159 (72-263) | **233** (164-362) |
+| Small writes, p50 | 4.24, 4.18, 4.18 | 4.23, 4.21, 4.20 |
+| Brokers' CPU for each record, in microseconds | 216, 216, 212 | 231, 220, 220 |
+
+**Both p99s are about half as long again on 18 brokers.** The ranges overlap, but the produce p99 was worse in every pair. On [306 brokers](rebalance-at-306-brokers.md), neither differed beyond the noise.
+The cause is not known. The loss fixes and the changes of admission are both candidates.
