@@ -31,4 +31,12 @@ Release 0.4.0 and 86fb16757 alternated three times on an idle machine, with the 
 | Brokers' CPU for each record, in microseconds | 216, 216, 212 | 231, 220, 220 |
 
 **Both p99s are about half as long again on 18 brokers.** The ranges overlap, but the produce p99 was worse in every pair. On [306 brokers](rebalance-at-306-brokers.md), neither differed beyond the noise.
-The cause is not known. The loss fixes and the changes of admission are both candidates.
+
+The changes of admission are the likely cause. A variant paced by the 90th percentile again, against 4fdbf466f, and let no request pass the completions, against cef1abd24. Each cell has three clusters' medians, in the order of the runs.
+The host was contended, most of all in the first round, and the two changes were not separated.
+
+| | 4f091752, before both | a011c3bba | The variant |
+|---|---|---|---|
+| Rebalance | 507, 421, 376 | 872, 433, 404 | 665, 419, 466 |
+| Probe on the last broker, p99 | 140, 128, 135 | 210, 230, 133 | 167, 79, 93 |
+| Produce p99 | 159, 168, 137 | 441, 256, 221 | 196, 136, 223 |
