@@ -41,9 +41,7 @@ final class AdmissionControl {
     static final Allowance STOCK = new Allowance(20, Integer.MAX_VALUE);
 
     /** Its replay takes 15 to 55 ms, and it leaves half of a mass failover's backlog free. */
-    static final Allowance MEDIAN_TOWLINE = new Allowance(20, 10_000);
-
-    static final Allowance SLOW_TOWLINE = new Allowance(100, 100_000);
+    static final Allowance TOWLINE = new Allowance(20, 10_000);
 
     long computeBytes(int brokerCount) {
       long recordCount = Math.min((long) recordsPerBroker * brokerCount, maxRecordCount);
@@ -51,8 +49,8 @@ final class AdmissionControl {
     }
   }
 
-  /** The median Towline broker gets this fraction of the slow brokers' delay. */
-  private static final int MEDIAN_BACKLOG_DIVISOR = 10;
+  /** Towline brokers get this fraction of the stock brokers' delay. */
+  private static final int TOWLINE_BACKLOG_DIVISOR = 10;
 
   /**
    * A round of replies takes up to this part of the slow stock brokers' delay, which includes it.
@@ -88,13 +86,8 @@ final class AdmissionControl {
   /** A stock broker's backlog lasts seconds, so none is ignored. */
   private final AdmissionWindow unappliedByStock;
 
-  /**
-   * Sets the pace. A starved broker's delay is mostly its wait for a processor, not its backlog.
-   */
-  private final AdmissionWindow unappliedByMedianTowline;
-
-  /** Lets slow brokers catch up after a rebalance, but bounds their backlog in a longer job. */
-  private final AdmissionWindow unappliedBySlowTowline;
+  /** See journal/decisions/controller/slow-broker-pacing.md for why this is not the median. */
+  private final AdmissionWindow unappliedByTowline;
 
   private final List<AdmissionWindow> applyWindows;
   private long updateMs = Long.MIN_VALUE;
@@ -125,10 +118,9 @@ final class AdmissionControl {
             config.get(EngineSettings.BULK_DELAY_MS),
             _ -> getFetchOffset(IGNORED_PERCENT));
     unappliedByStock = createApplyWindow(stockDelays, 0, maxBacklogMs);
-    unappliedByMedianTowline =
-        createApplyWindow(towlineDelays, MEDIAN_PERCENT, maxBacklogMs / MEDIAN_BACKLOG_DIVISOR);
-    unappliedBySlowTowline = createApplyWindow(towlineDelays, IGNORED_PERCENT, maxBacklogMs);
-    applyWindows = List.of(unappliedByStock, unappliedByMedianTowline, unappliedBySlowTowline);
+    unappliedByTowline =
+        createApplyWindow(towlineDelays, IGNORED_PERCENT, maxBacklogMs / TOWLINE_BACKLOG_DIVISOR);
+    applyWindows = List.of(unappliedByStock, unappliedByTowline);
   }
 
   private AdmissionWindow createApplyWindow(
@@ -139,7 +131,7 @@ final class AdmissionControl {
         nowMs ->
             Math.min(
                 estimateAppliedOffset(delays, ignoredPercent, nowMs),
-                getFetchOffset(Math.max(IGNORED_PERCENT, ignoredPercent))));
+                getFetchOffset(IGNORED_PERCENT)));
   }
 
   private long estimateAppliedOffset(ApplyDelays delays, int ignoredPercent, long nowMs) {
@@ -178,8 +170,7 @@ final class AdmissionControl {
   private void updateAllowances() {
     int brokerCount = pipeline.getBrokerCount();
     unappliedByStock.setMinBytes(Allowance.STOCK.computeBytes(brokerCount));
-    unappliedByMedianTowline.setMinBytes(Allowance.MEDIAN_TOWLINE.computeBytes(brokerCount));
-    unappliedBySlowTowline.setMinBytes(Allowance.SLOW_TOWLINE.computeBytes(brokerCount));
+    unappliedByTowline.setMinBytes(Allowance.TOWLINE.computeBytes(brokerCount));
   }
 
   /** Removes the limit on the reply rate at the end of the epoch. */
@@ -230,7 +221,7 @@ final class AdmissionControl {
 
   boolean hasSlowBrokers(long nowMs) {
     return stockDelays.getDelayMs(nowMs, 0) >= MIN_SLOW_APPLY_DELAY_MS
-        || towlineDelays.getDelayMs(nowMs, MEDIAN_PERCENT) >= MIN_SLOW_APPLY_DELAY_MS
+        || towlineDelays.getDelayMs(nowMs, IGNORED_PERCENT) >= MIN_SLOW_APPLY_DELAY_MS
         || unfetchedBulk.getLastRoundTripMs() >= MIN_SLOW_APPLY_DELAY_MS;
   }
 
@@ -265,7 +256,7 @@ final class AdmissionControl {
 
   /** Behind relays, the leader sees only that a batch was applied, and not that it was fetched. */
   boolean hasUnappliedBulkBatch() {
-    return unappliedByMedianTowline.getOutstandingBytes() > 0;
+    return unappliedByTowline.getOutstandingBytes() > 0;
   }
 
   void addSmallChange(long nowMs, long endOffset, long sizeBytes) {

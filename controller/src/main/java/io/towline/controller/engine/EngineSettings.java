@@ -22,7 +22,7 @@ public final class EngineSettings {
           "towline.controller.max.backlog.ms",
           500,
           1,
-          "How far small changes may put the typical broker behind the log, and large ones the slow brokers' applied offset. The median Towline broker gets a tenth of it for large changes. Beyond it they are admitted at the brokers' rate.");
+          "How far small changes may put the typical broker behind the log, and large ones the slow stock brokers' applied offset. Towline brokers get a tenth of it for large changes. Beyond it they are admitted at the brokers' rate.");
 
   /**
    * Change records shrink 3.6 times and creations 10 times. Stock reads such batches but never

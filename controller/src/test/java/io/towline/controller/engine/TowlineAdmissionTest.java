@@ -16,10 +16,10 @@ class TowlineAdmissionTest {
 
   private final ControllerFixture controller = new ControllerFixture();
 
-  /** A request has 1,000 records. The allowances are 3,000 and 15,000 records. */
+  /** A request has 1,000 records. The allowance is 3,000 records. */
   @ParameterizedTest
-  @CsvSource({"15, 20", "30, 15", "70, 15", "80, 3"})
-  void onlyAMajorityOfSlowBrokersSetsThePace(int slowBrokerCount, int expectedRequestCount) {
+  @CsvSource({"15, 20", "16, 3", "80, 3"})
+  void onlyTheSlowestTenthOfTheBrokersIsIgnored(int slowBrokerCount, int expectedRequestCount) {
     var random = new SplittableRandom(1);
     for (int brokerId = 0; brokerId < BROKER_COUNT; brokerId++) {
       controller.startBroker(
