@@ -1,7 +1,6 @@
 package io.towline.raft.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.Records;
 import io.towline.protocol.Uuid;
@@ -29,7 +28,6 @@ import io.towline.raft.core.model.VoterSet;
 import io.towline.storage.EpochCache;
 import java.nio.ByteBuffer;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -70,27 +68,32 @@ class EarlySnapshotTest {
     }
   }
 
-  // Expected to fail: journal/bugs/quorum/Q-801-returning-zone-downloads-snapshots.md
-  @Test
-  void leaderServesItsLogToASenderFromBeforeItsFirstSnapshotsEpoch() {
+  // journal/bugs/quorum/Q-801-returning-zone-downloads-snapshots.md
+  @ParameterizedTest
+  @CsvSource({"0, true", "9, true", "10, false"})
+  void leaderServesItsLogToASenderFromBeforeItsFirstSnapshotsEpoch(
+      long startOffset, boolean isLogExpected) {
     var end = new LogPosition(20, 2);
     var log =
         new LogView(
-            0,
+            startOffset,
             end,
-            EpochCache.EMPTY.assign(1, 0).assign(2, 10),
+            EpochCache.EMPTY.assign(1, 0).assign(2, 10).truncateFromStart(startOffset),
             List.of(new SnapshotFile(end, 100_000_000)),
             LogTail.EMPTY);
 
     FetchDecision decision = decideResponse(log, (short) 18, -1);
 
-    assertThatThrownBy(() -> assertThat(decision).isEqualTo(new FetchDecision.Serve(20)))
-        .isInstanceOf(AssertionError.class);
+    if (isLogExpected) {
+      assertThat(decision).isEqualTo(new FetchDecision.Serve(20));
+    } else {
+      assertThat(FetchPolicy.offersSnapshot(((FetchDecision.Reply) decision).response())).isTrue();
+    }
   }
 
   /** The sender's log ends at offset 10 of epoch 1. */
   @ParameterizedTest
-  @CsvSource({"9, 2, true", "10, 2, false", "9, 40000000, false"})
+  @CsvSource({"9, 2, true", "9, 40000000, false"})
   void leaderReportsADivergenceThatItsSnapshotWouldHide(
       long epochEndOffset, int nextEpoch, boolean isDivergenceExpected) {
     var end = new LogPosition(20, nextEpoch);

@@ -293,7 +293,10 @@ public final class FetchPolicy {
         && !ForcedRecord.maySeparateEpochs(position.epoch(), log.end().epoch());
   }
 
-  private static boolean needsSnapshot(LogView log, LogPosition position) {
+  private boolean needsSnapshot(LogView log, LogPosition position) {
+    if (!config.isStrict() && log.hasRecordBefore(position)) {
+      return false;
+    }
     int earliestEpoch = log.snapshots().getFirst().id().epoch();
     return position.endOffset() == 0
         || position.endOffset() < log.startOffset()

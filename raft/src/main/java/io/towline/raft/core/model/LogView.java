@@ -49,6 +49,13 @@ public record LogView(
         : new LogPosition(found.endOffset(), found.epoch());
   }
 
+  /** Returns whether this log holds the last record of a log that ends at {@code position}. */
+  public boolean hasRecordBefore(LogPosition position) {
+    return position.endOffset() > startOffset
+        && position.endOffset() <= endOffset()
+        && getPositionAt(position.endOffset()).equals(position);
+  }
+
   /** Returns the position of the log if it were cut at {@code endOffset}. */
   public LogPosition getPositionAt(long endOffset) {
     if (endOffset > startOffset) {
