@@ -61,7 +61,6 @@ These leads come from the source of 0.4.0. They have no test, and were not check
 - `SegmentReads.readBatches` queues no repair if the segment cannot be opened.
 - A failed update of a quota callback loses its removals, and a connection's first ShareFetch has no callback quota.
 - A client's ListGroups or OffsetForLeaderEpoch uses the authorizer threads that are reserved for nodes, so a slow plug-in lets clients delay a peer's first grant.
-- `TaskAssignor` ignores the size of reported task offsets and the process of a former host, so a task can start on the older state.
 - A Produce request that a full broker refuses as a whole may hide another partition's new leader from aiokafka.
 - `preflight` passes a `towline.http.listener` that cannot be bound. The start then converts the logs and exits with 2.
 - Readmission after a zone's pause was changed by reading, and has not run on 1,000 real brokers.

@@ -1,7 +1,8 @@
-# T-683: a streams group's description omits tasks that await revocation (open)
+# T-683: a streams group's description omits tasks that await revocation
 
 - **Found by:** an independent test of public reports (KAFKA-21182).
 - **Symptom:** two of four running tasks are described under no member, as on stock 4.4.0.
 - **Cause:** `StreamsMember.describe` lists only the assigned tasks.
-- **Left to try:** add the tasks that await revocation. No fix has been attempted.
-- **Expected to fail:** `StreamsGroupTest.describesTheTasksThatAwaitRevocation`.
+- **Fix:** a member's assignment includes the tasks that await revocation.
+- **Of the same kind:** ConsumerGroupDescribe omitted such partitions, which stock 4.4.0 lists. It is fixed too.
+- **Test:** `StreamsGroupTest.describesTheTasksThatAwaitRevocation` and `ConsumerGroupTest.describesThePartitionsThatAwaitRevocation`.

@@ -10,7 +10,7 @@ Stock 4.4.0 enables streams groups by default. Their records and messages are fi
 |---|---|---|
 | Reconciliation | Generalize the consumer groups' `MemberAssignment`; a class of its own | Its own, `HeldTasks`. A task has three roles and conflicts by process, and needs none of the marks of regained partitions |
 | A standby that becomes active | Revoke it and assign it again; change its role in place | In place, which keeps an in-memory store. An active task is always revoked first |
-| Partition counts | Accept any existing repartition topic; derive them as stock does | As stock does. Otherwise a group that runs on Towline could stop after a rollback |
+| Partition counts | Accept any existing repartition topic; derive them as stock does | At first as stock does, so that no group stops after a rollback. Since [T-680](../../bugs/transactions/T-680-streams-partition-counts.md), only missing topics, because releases derive different counts |
 | The wait for another member's task | The configured heartbeat interval; 250 ms | 250 ms, as for consumer groups. It does not apply to missing source topics, since a client derives its timeout for them from the interval |
 | Telling a stable member of a change | Its next heartbeat; hold its heartbeat until a change | The next heartbeat. A held one would block the commits on that connection |
 

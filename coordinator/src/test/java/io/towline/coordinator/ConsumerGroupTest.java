@@ -102,6 +102,21 @@ class ConsumerGroupTest {
     }
   }
 
+  /** T-683. */
+  @Test
+  void describesThePartitionsThatAwaitRevocation() {
+    Member first = new Member("first").sendHeartbeat();
+    List<Integer> heldPartitions = first.getPartitions();
+    new Member("second").sendHeartbeat();
+    assertThat(first.sendHeartbeat().getPartitions()).hasSizeLessThan(heldPartitions.size());
+
+    var group = harness.run(shard -> shard.describeConsumerGroup(GROUP)).join();
+
+    assertThat(group.members().getFirst().assignment().topicPartitions())
+        .flatMap(topic -> Arrays.stream(topic.partitions()).boxed().toList())
+        .isEqualTo(heldPartitions);
+  }
+
   @Test
   void neverGivesAPartitionToTwoMembersUnderLostResponsesAndFailovers() {
     for (int seed = 0; seed < 100; seed++) {

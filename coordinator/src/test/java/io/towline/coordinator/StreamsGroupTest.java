@@ -5,7 +5,6 @@ import static io.towline.coordinator.CoordinatorHarness.PARTITION_COUNT;
 import static io.towline.coordinator.CoordinatorHarness.TOPIC;
 import static io.towline.coordinator.CoordinatorHarness.getError;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.coordinator.shard.RequestOrder;
 import io.towline.coordinator.streams.StreamsGroups;
@@ -303,7 +302,6 @@ class StreamsGroupTest {
         .isCompletedWithValue(RequestOrder.Decision.ADMIT);
   }
 
-  // Expected to fail: journal/bugs/transactions/T-681-static-restart-duplicates-task.md
   @Test
   void runsNoTaskTwiceInAStaticInstanceThatRestartsWithAnotherProcessId() {
     createInternalTopics();
@@ -317,14 +315,15 @@ class StreamsGroupTest {
     first.sendHeartbeat(/* losesResponse= */ false);
     Member second = joinStatically("b", "next");
 
-    List<String> activeTasks = listNames(second.running.activeTasks()).toList();
-    assertThat(activeTasks).isNotEmpty();
     List<String> standbyTasks = listNames(first.running.standbyTasks()).toList();
-    assertThatThrownBy(() -> assertThat(standbyTasks).noneMatch(activeTasks::contains))
-        .isInstanceOf(AssertionError.class);
+    assertThat(standbyTasks).isNotEmpty();
+    assertThat(listNames(second.running.activeTasks())).noneMatch(standbyTasks::contains);
+    converge(List.of(first, second));
+    assertThat(listNames(second.running.activeTasks()))
+        .containsExactlyElementsOf(listNames(former.getLast().running.activeTasks()).toList());
+    assertThat(first.running.standbyTasks()).isEmpty();
   }
 
-  // Expected to fail: journal/bugs/transactions/T-683-description-omits-revoked-tasks.md
   @Test
   void describesTheTasksThatAwaitRevocation() {
     createInternalTopics();
@@ -339,9 +338,7 @@ class StreamsGroupTest {
             .flatMap(member -> listNames(member.assignment().activeTasks()))
             .count();
 
-    assertThatThrownBy(() -> assertThat(describedCount).isEqualTo(2L * PARTITION_COUNT))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("but was: %dL", PARTITION_COUNT);
+    assertThat(describedCount).isEqualTo(2L * PARTITION_COUNT);
   }
 
   private Member joinStatically(String instanceId, String processId) {

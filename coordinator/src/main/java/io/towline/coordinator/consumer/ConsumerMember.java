@@ -91,7 +91,7 @@ final class ConsumerMember implements MemberIndex.Member {
         description.clientHost(),
         description.subscribedTopicNames(),
         getRegex(),
-        describePartitions(assignment.getAssigned(), metadata),
+        describePartitions(assignment.listHeld(), metadata),
         describePartitions(target, metadata),
         (byte) (isClassic() ? 0 : 1));
   }

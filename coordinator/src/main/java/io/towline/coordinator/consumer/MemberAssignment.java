@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +72,13 @@ final class MemberAssignment {
 
   int getEpoch() {
     return memberEpochs.getCurrent();
+  }
+
+  /** Returns the partitions that the member may consume: assigned ones and those to be revoked. */
+  Set<PartitionKey> listHeld() {
+    var held = new TreeSet<>(assigned.keySet());
+    held.addAll(revoking.keySet());
+    return held;
   }
 
   Set<PartitionKey> getAssigned() {

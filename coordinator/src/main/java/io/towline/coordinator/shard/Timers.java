@@ -45,7 +45,7 @@ public final class Timers {
   private long nextSequence;
   private long minSessionEndMs = Long.MIN_VALUE;
 
-  Timers(LongSupplier clock) {
+  public Timers(LongSupplier clock) {
     this.clock = clock;
   }
 

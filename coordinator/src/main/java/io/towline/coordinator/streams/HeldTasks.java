@@ -1,5 +1,7 @@
 package io.towline.coordinator.streams;
 
+import static java.util.Objects.requireNonNull;
+
 import io.towline.coordinator.record.StreamsAssignmentValue;
 import io.towline.coordinator.shard.MemberEpochs;
 import java.util.Arrays;
@@ -66,6 +68,13 @@ final class HeldTasks {
         listTasks(revoking, StreamsTask.Role.WARMUP));
   }
 
+  /** Returns the tasks that the member may run: the assigned ones and those to be revoked. */
+  SortedMap<StreamsTask, StreamsTask.Role> listHeldTasks() {
+    var held = new TreeMap<>(assigned);
+    held.putAll(revoking);
+    return held;
+  }
+
   int getEpoch() {
     return memberEpochs.getCurrent();
   }
@@ -109,9 +118,11 @@ final class HeldTasks {
     }
     boolean hasChanged = releaseRevoked();
     for (StreamsTask task : List.copyOf(assigned.keySet())) {
+      StreamsTask.Role role = requireNonNull(assigned.get(task));
+      // A static member can return in a process that already has a copy of its task.
       if (!target.containsKey(task)
-          || (assigned.get(task) == StreamsTask.Role.ACTIVE
-              && target.get(task) != StreamsTask.Role.ACTIVE)) {
+          || (role == StreamsTask.Role.ACTIVE && target.get(task) != role)
+          || !isFree(task, role)) {
         revoking.put(task, assigned.remove(task));
       }
     }

@@ -11,6 +11,7 @@ import io.towline.protocol.message.topic.CreateTopicsRequest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -126,33 +127,25 @@ final class ResolvedTopology {
           "Source topics %s are missing.".formatted(summarizeNames(missingNames)));
     }
     partitionCounts.putAll(Topologies.derivePartitionCounts(topology, this::countPartitions));
+    // The count of an existing repartition topic stands, since stock's releases, the classic
+    // protocol and Towline's releases derive different ones, and a source topic can grow.
+    var bindingCounts = new HashMap<>(actualCounts);
+    var fixedCounts = new HashSet<Integer>();
+    for (Topology.Subtopology part : topology.subtopologies()) {
+      for (InternalTopic topic : part.repartitionSourceTopics()) {
+        if (topic.partitions() > 0) {
+          bindingCounts.put(topic.name(), topic.partitions());
+          fixedCounts.add(topic.partitions());
+        }
+        partitionCounts.compute(topic.name(), bindingCounts::getOrDefault);
+      }
+    }
     for (Topology.Subtopology part : topology.subtopologies()) {
       for (Topology.CopartitionGroup group : part.copartitionGroups()) {
-        List<InternalTopic> internal =
-            group.repartitionSourceTopics().stream()
-                .map(index -> part.repartitionSourceTopics().get(index))
-                .toList();
-        var fixedCounts = new TreeMap<String, Integer>();
-        group.sourceTopics().stream()
-            .map(index -> part.sourceTopics().get(index))
-            .forEach(name -> fixedCounts.put(name, countPartitions(name)));
-        internal.stream()
-            .filter(topic -> topic.partitions() > 0)
-            .forEach(topic -> fixedCounts.put(topic.name(), topic.partitions()));
-        if (Set.copyOf(fixedCounts.values()).size() > 1) {
-          return new Status(
-              Status.INCORRECTLY_PARTITIONED_TOPICS,
-              "Following topics do not have the same number of partitions: [%s]"
-                  .formatted(fixedCounts));
+        Status mismatch = copartitionTopics(listTopics(part, group), bindingCounts, fixedCounts);
+        if (mismatch != null) {
+          return mismatch;
         }
-        int count =
-            fixedCounts.isEmpty()
-                ? internal.stream()
-                    .mapToInt(topic -> partitionCounts.getOrDefault(topic.name(), 0))
-                    .max()
-                    .orElse(0)
-                : fixedCounts.firstEntry().getValue();
-        internal.forEach(topic -> partitionCounts.put(topic.name(), count));
       }
     }
     for (Topology.Subtopology part : topology.subtopologies()) {
@@ -162,6 +155,47 @@ final class ResolvedTopology {
                   topic.name(), Topologies.countTasks(part, partitionCounts)));
     }
     return checkInternalTopics();
+  }
+
+  /**
+   * Gives {@code names} one partition count, or returns why they cannot have one.
+   *
+   * @param bindingCounts the counts of the topics that exist, or that the application fixes
+   * @param fixedCounts all counts that the application fixes, also outside {@code names}
+   */
+  private @Nullable Status copartitionTopics(
+      List<String> names, Map<String, Integer> bindingCounts, Set<Integer> fixedCounts) {
+    var countsByName = new TreeMap<String, Integer>();
+    names.stream()
+        .filter(bindingCounts::containsKey)
+        .forEach(name -> countsByName.put(name, bindingCounts.get(name)));
+    if (Set.copyOf(countsByName.values()).size() > 1) {
+      return new Status(
+          Status.INCORRECTLY_PARTITIONED_TOPICS,
+          "Following topics do not have the same number of partitions: [%s]"
+              .formatted(countsByName));
+    }
+    int count;
+    if (!countsByName.isEmpty()) {
+      count = countsByName.firstEntry().getValue();
+    } else if (fixedCounts.size() == 1) {
+      // Stock 4.4 accepts no other count, even if the fixed topic is not among these.
+      count = fixedCounts.iterator().next();
+    } else {
+      count =
+          names.stream().mapToInt(name -> partitionCounts.getOrDefault(name, 0)).max().orElse(0);
+    }
+    names.forEach(name -> partitionCounts.put(name, count));
+    return null;
+  }
+
+  private static List<String> listTopics(
+      Topology.Subtopology part, Topology.CopartitionGroup group) {
+    return Stream.concat(
+            group.sourceTopics().stream().map(index -> part.sourceTopics().get(index)),
+            group.repartitionSourceTopics().stream()
+                .map(index -> part.repartitionSourceTopics().get(index).name()))
+        .toList();
   }
 
   private @Nullable Status checkInternalTopics() {

@@ -106,7 +106,7 @@ final class StreamsMember implements MemberIndex.Member {
         description.clientTags(),
         taskOffsets,
         taskEndOffsets,
-        StreamsTask.groupByRole(tasks.assigned),
+        StreamsTask.groupByRole(tasks.listHeldTasks()),
         StreamsTask.groupByRole(target),
         false);
   }

@@ -25,26 +25,12 @@ final class TaskAssignor {
       new HashMap<>();
   private final Map<StreamsTask, List<StreamsMember>> copies = new HashMap<>();
 
-  /** By task, its previous active member, then its standby members, then those with its files. */
-  private final Map<StreamsTask, List<StreamsMember>> formerHosts = new HashMap<>();
+  private final FormerHosts formerHosts;
 
   private TaskAssignor(List<StreamsMember> members) {
     this.members = members;
-    for (StreamsMember member : members) {
-      targets.put(member, new TreeMap<>());
-      member.target.forEach((task, role) -> {
-        List<StreamsMember> hosts = formerHosts.computeIfAbsent(task, _ -> new ArrayList<>());
-        hosts.add(role == StreamsTask.Role.ACTIVE ? 0 : hosts.size(), member);
-      });
-    }
-    for (StreamsMember member : members) {
-      member.taskOffsets.forEach(offset ->
-          formerHosts
-              .computeIfAbsent(
-                  new StreamsTask(offset.subtopologyId(), offset.partition()),
-                  _ -> new ArrayList<>())
-              .add(member));
-    }
+    members.forEach(member -> targets.put(member, new TreeMap<>()));
+    formerHosts = new FormerHosts(members);
   }
 
   /** Copies of a task avoid members with an equal value of any of {@code spreadTags}. */
@@ -75,7 +61,7 @@ final class TaskAssignor {
             tasks.stream().sorted(Comparator.comparingInt(StreamsTask::partition)).toList());
     for (boolean onlyActive : List.of(true, false)) {
       for (StreamsTask task : List.copyOf(unassigned)) {
-        for (StreamsMember host : formerHosts.getOrDefault(task, List.of())) {
+        for (StreamsMember host : formerHosts.listHosts(task)) {
           int load = getLoad(host);
           if ((!onlyActive || host.target.get(task) == StreamsTask.Role.ACTIVE)
               && (load < minLoad || (load == minLoad && extraCount > 0))) {
@@ -118,7 +104,7 @@ final class TaskAssignor {
                             .anyMatch(copy -> copy.description.clientTags().contains(tag))));
         Optional<StreamsMember> host =
             onlyFormer
-                ? formerHosts.getOrDefault(task, List.of()).stream()
+                ? formerHosts.listHosts(task).stream()
                     .filter(isSpread)
                     .filter(member -> getLoad(member) < maxLoad)
                     .findFirst()

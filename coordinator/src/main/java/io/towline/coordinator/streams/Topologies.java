@@ -8,6 +8,7 @@ import io.towline.protocol.message.streams.InternalTopic;
 import io.towline.protocol.message.streams.KeyValue;
 import io.towline.protocol.message.streams.Topology;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,6 +22,9 @@ import java.util.stream.Stream;
 final class Topologies {
   /** Resolving the partition counts takes quadratic time in the worst case. */
   private static final int MAX_SUBTOPOLOGY_COUNT = 2_000;
+
+  private static final Comparator<List<Short>> INDEX_ORDER =
+      Comparator.comparing(indexes -> indexes.toArray(Short[]::new), Arrays::compare);
 
   private Topologies() {}
 
@@ -87,8 +91,11 @@ final class Topologies {
           .filter(topic -> topic.partitions() > 0)
           .forEach(topic -> counts.put(topic.name(), topic.partitions()));
     }
-    var waiting = new ArrayList<>(topology.subtopologies());
-    waiting.sort(Comparator.comparing(Topology.Subtopology::subtopologyId));
+    // A subtopology that precedes a writer of its input ignores that input. Stock's order is that
+    // of a HashMap by id, and it refuses the topics of any other order after a rollback.
+    var partsById = new HashMap<String, Topology.Subtopology>();
+    topology.subtopologies().forEach(part -> partsById.put(part.subtopologyId(), part));
+    var waiting = new ArrayList<>(partsById.values());
     for (int waitingCount = -1; waitingCount != waiting.size(); ) {
       waitingCount = waiting.size();
       for (Iterator<Topology.Subtopology> parts = waiting.iterator(); parts.hasNext(); ) {
@@ -128,8 +135,22 @@ final class Topologies {
                     sortConfigs(part.stateChangelogTopics()),
                     part.repartitionSinkTopics(),
                     sortConfigs(part.repartitionSourceTopics()),
-                    part.copartitionGroups()))
+                    sortCopartitionGroups(part.copartitionGroups())))
             .toList());
+  }
+
+  private static List<Topology.CopartitionGroup> sortCopartitionGroups(
+      List<Topology.CopartitionGroup> groups) {
+    return groups.stream()
+        .map(group ->
+            new Topology.CopartitionGroup(
+                group.sourceTopics().stream().sorted().toList(),
+                group.sourceTopicRegex().stream().sorted().toList(),
+                group.repartitionSourceTopics().stream().sorted().toList()))
+        .sorted(
+            Comparator.comparing(Topology.CopartitionGroup::sourceTopics, INDEX_ORDER)
+                .thenComparing(Topology.CopartitionGroup::repartitionSourceTopics, INDEX_ORDER))
+        .toList();
   }
 
   private static List<InternalTopic> sortConfigs(List<InternalTopic> topics) {

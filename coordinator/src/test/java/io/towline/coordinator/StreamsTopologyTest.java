@@ -1,7 +1,6 @@
 package io.towline.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.coordinator.streams.StreamsGroups;
 import io.towline.protocol.ErrorCode;
@@ -17,8 +16,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
-class KnownStreamsTopologyBugsTest {
+/** The internal topics and the topologies that a streams group accepts (T-680, T-682). */
+class StreamsTopologyTest {
   private static final List<Short> BOTH_INDEXES = List.of((short) 0, (short) 1);
 
   private final CoordinatorHarness harness =
@@ -26,7 +25,6 @@ class KnownStreamsTopologyBugsTest {
           "group.streams.initial.rebalance.delay.ms=0", "group.streams.assignment.interval.ms=0");
   private int topicCount;
 
-  // journal/bugs/transactions/T-680-streams-partition-counts.md
   @Test
   void acceptsTheCountOfStockIfAWriterIdSortsAfterItsReaderId() {
     createTopics(4, "clicks", "regrouped");
@@ -45,12 +43,9 @@ class KnownStreamsTopologyBugsTest {
         listProblems(
             createWriter("3", "clicks", "rekeyed"), join, createReader("11", "regrouped", 0));
 
-    assertThatThrownBy(() -> assertThat(problems).isEmpty())
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("regrouped has different number of partitions: expected 2, found 4");
+    assertThat(problems).isEmpty();
   }
 
-  // journal/bugs/transactions/T-680-streams-partition-counts.md
   @Test
   void acceptsTheCountOfStockForAJoinBesideAFixedRepartitionTopic() {
     createTopics(2, "requests", "payments");
@@ -63,12 +58,9 @@ class KnownStreamsTopologyBugsTest {
             createJoin(BOTH_INDEXES),
             createReader("3", "fixed", 6));
 
-    assertThatThrownBy(() -> assertThat(problems).isEmpty())
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("left has different number of partitions: expected 2, found 6");
+    assertThat(problems).isEmpty();
   }
 
-  // journal/bugs/transactions/T-680-streams-partition-counts.md
   @Test
   void keepsTheCountOfAJoinWhoseSourceHasGrown() {
     createTopics(4, "requests");
@@ -76,12 +68,9 @@ class KnownStreamsTopologyBugsTest {
 
     List<String> problems = listProblems(createJoinTopology(BOTH_INDEXES));
 
-    assertThatThrownBy(() -> assertThat(problems).isEmpty())
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("left has different number of partitions: expected 4, found 2");
+    assertThat(problems).isEmpty();
   }
 
-  // journal/bugs/transactions/T-682-copartition-order.md
   @Test
   void acceptsCopartitionIndexesInAnotherOrder() {
     createTopics(2, "requests", "payments", "left", "right");
@@ -92,9 +81,7 @@ class KnownStreamsTopologyBugsTest {
         CoordinatorHarness.getError(
             joinGroup("third", createJoinTopology(BOTH_INDEXES.reversed())));
 
-    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.NONE))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("INVALID_REQUEST");
+    assertThat(error).isEqualTo(ErrorCode.NONE);
   }
 
   private void createTopics(int partitionCount, String... names) {
