@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 /** Runs one {@code towline server} process for each node of a layout. */
 public final class LocalCluster implements AutoCloseable {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
-  private static final int STOP_TIMEOUT_S = 30;
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
 
   private final ClusterLayout layout;
 
@@ -161,14 +161,19 @@ public final class LocalCluster implements AutoCloseable {
     List<Process> stopping =
         nodeIds.stream().map(getProcesses()::get).filter(Objects::nonNull).toList();
     stopping.forEach(process -> process.toHandle().destroy());
-    for (Process process : stopping) {
-      process
-          .onExit()
-          .completeOnTimeout(process, STOP_TIMEOUT_S, TimeUnit.SECONDS)
-          .join()
-          .destroyForcibly()
-          .onExit()
-          .join();
+    waitOrKill(stopping, STOP_TIMEOUT);
+  }
+
+  /** Kills the {@code processes} that have not exited within one {@code timeout} for all. */
+  static void waitOrKill(List<Process> processes, Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    try {
+      for (Process process : processes) {
+        process.waitFor(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        process.destroyForcibly().waitFor();
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
     }
   }
 }
