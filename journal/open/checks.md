@@ -40,8 +40,6 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 
 ## Bugs of the status page and the tools without a test
 
-- [U-700](../bugs/other/U-700-status-page.md): the verdict that differs between nodes, the lists that are partial without a note, the missing total of unhealthy partitions, and the refresh that loses clicks. No test runs the page's script.
-- [U-702](../bugs/other/U-702-up-ignores-sigterm.md): `towline up` hung once after SIGTERM, and that was not reproduced.
 - [N-690](../bugs/network/N-690-provider-outage-exit-status.md) has a test only for the JWKS endpoint, and none for the token endpoint, the KDC or a config provider.
 - [T-684](../bugs/transactions/T-684-dead-letter-lacks-headers.md): the missing log line for an oversized dead letter.
 

@@ -4,6 +4,8 @@ import io.towline.config.Config;
 import io.towline.config.NodeSettings.Role;
 import io.towline.node.admin.StatusValues;
 import io.towline.node.plugin.NodePlugins;
+import io.towline.protocol.extension.StatusKeys;
+import io.towline.raft.MonotonicClock;
 import io.towline.server.client.ToolClient;
 import io.towline.server.http.HttpEndpoints;
 import io.towline.server.http.HttpSettings;
@@ -12,11 +14,16 @@ import io.towline.server.http.ReportSources;
 import io.towline.server.metrics.MBeanExporter;
 import io.towline.server.metrics.NodeMetrics;
 import io.towline.server.metrics.QuorumHistory;
+import io.towline.server.status.BackgroundValue;
+import io.towline.server.status.ClusterObservation;
 import io.towline.server.status.HealthTracker;
+import io.towline.server.status.LeaderFindings;
 import io.towline.server.status.LoadMonitor;
 import io.towline.server.status.NodeComponents;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -63,6 +70,15 @@ final class Monitoring implements AutoCloseable {
     metrics = new NodeMetrics(config, node, history, health, HttpSettings.showsTopics(config));
     beans = new MBeanExporter(metrics, beanServer);
     node.raft().setLatencyListener(history);
+    if (node.controller() != null) {
+      var findings =
+          new BackgroundValue<>(
+              this::readFindings, Thread::startVirtualThread, MonotonicClock::getMs);
+      statusValues.addValue(
+          node.identity().nodeId(),
+          StatusKeys.LEADER_FINDINGS,
+          () -> findings.refreshValue().map(LeaderFindings::encode).orElse(""));
+    }
   }
 
   void start() {
@@ -78,6 +94,17 @@ final class Monitoring implements AutoCloseable {
     HttpEndpoints endpoints = http;
     if (endpoints != null) {
       endpoints.close();
+    }
+  }
+
+  private Optional<LeaderFindings> readFindings() {
+    try {
+      return ClusterObservation.observeCluster(
+              node, health.computeHealth(node.publisher().getImage()), load, _ -> null)
+          .createFindings();
+    } catch (CompletionException e) {
+      LOG.debug("The Raft thread does not answer", e);
+      return Optional.empty();
     }
   }
 

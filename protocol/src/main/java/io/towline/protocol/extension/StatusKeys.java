@@ -20,5 +20,8 @@ public final class StatusKeys {
   /** A controller's {@link ClusterActivity}. */
   public static final String CLUSTER_ACTIVITY = "towline.status.cluster.activity";
 
+  /** The problems that only the quorum's leader sees, or an empty string. */
+  public static final String LEADER_FINDINGS = "towline.status.leader.findings";
+
   private StatusKeys() {}
 }

@@ -1,20 +1,17 @@
 package io.towline.server.http;
 
-import io.towline.controller.suspicion.Suspicion;
-import io.towline.metadata.MetadataImage;
-import io.towline.protocol.Uuid;
 import io.towline.protocol.extension.BrokerActivity;
-import io.towline.protocol.message.quorum.DescribeQuorumResponse;
-import io.towline.protocol.message.quorum.DescribeQuorumResponseBuilder;
-import io.towline.raft.RaftStatus;
 import io.towline.server.metrics.QuorumHistory;
 import io.towline.server.status.ClusterLoad;
+import io.towline.server.status.ClusterObservation;
 import io.towline.server.status.ClusterStatus;
+import io.towline.server.status.LeaderFindings;
 import io.towline.server.status.NodeComponents;
 import io.towline.server.status.PartitionHealth;
 import io.towline.server.status.QuorumObservation;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param metadataAgeMs the age of the newest applied record, by the clocks of its leader and this
  *     node; -1 if there is none
  * @param cluster on a node that does not lead, every lag and every suspicion is unknown
+ * @param leaderFindings null until the leader has reported them, which stock and 0.4.0 never do
  * @param syncLatency of the metadata log
  * @param dataSyncLatency of a broker's produced records
  * @param outageMs how long this node has seen no commit, if it has lost its leader; otherwise -1
@@ -40,6 +38,7 @@ record NodeReport(
     boolean metadataCurrent,
     long metadataAgeMs,
     ClusterStatus cluster,
+    @Nullable LeaderFindings leaderFindings,
     @Nullable Latency commitLatency,
     @Nullable Latency syncLatency,
     @Nullable Latency dataSyncLatency,
@@ -64,13 +63,19 @@ record NodeReport(
     QuorumHistory history = sources.history();
     boolean showsNames = sources.showsNames();
     long timestampMs = node.publisher().getLatestUpdate().timestampMs();
-    QuorumObservation quorum = QuorumObservation.observeQuorum(node);
-    Map<Integer, Suspicion> suspicions =
-        node.controller() == null ? Map.of() : node.controller().getStatus().suspicions();
+    PartitionHealth health = sources.health().computeHealth(node.publisher().getImage());
+    ClusterObservation cluster =
+        ClusterObservation.observeCluster(
+            node,
+            showsNames ? health : health.withoutNames(),
+            sources.load(),
+            voterId ->
+                voterContacts.containsKey(voterId) ? voterContacts.get(voterId).handover() : null);
+    QuorumObservation quorum = cluster.quorum();
     boolean isLeading = quorum.description().isPresent();
-    MetadataImage image = node.publisher().getImage();
-    PartitionHealth health = sources.health().computeHealth(image);
-    ClusterLoad load = isLeading ? sources.load().readClusterLoad() : ClusterLoad.UNKNOWN;
+    Optional<LeaderFindings> reportedFindings =
+        Optional.ofNullable(voterContacts.get(quorum.getLeaderId()))
+            .map(VoterProbes.Contact::findings);
     return new NodeReport(
         node.identity().nodeId(),
         node.identity().clusterId(),
@@ -79,15 +84,8 @@ record NodeReport(
         isLeading,
         quorum.isMetadataCurrent(),
         timestampMs <= 0 ? -1 : Math.max(0, System.currentTimeMillis() - timestampMs),
-        ClusterStatus.create(
-            quorum
-                .description()
-                .orElseGet(() -> describeWithoutProgress(quorum.status(), quorum.getLeaderId())),
-            image,
-            showsNames ? health : health.withoutNames(),
-            brokerId -> suspicions.containsKey(brokerId) ? suspicions.get(brokerId).reason() : null,
-            voterId ->
-                voterContacts.containsKey(voterId) ? voterContacts.get(voterId).handover() : null),
+        cluster.status(),
+        cluster.createFindings().or(() -> reportedFindings).orElse(null),
         Latency.summarize(history.getCommitLatenciesNanos()),
         Latency.summarize(history.getSyncLatenciesNanos()),
         Latency.summarize(sources.metrics().getDataSyncLatenciesNanos()),
@@ -100,20 +98,7 @@ record NodeReport(
             .readLocalActivity()
             .map(activity -> showsNames ? activity : activity.withoutNames())
             .orElse(null),
-        showsNames ? load : load.withoutNames(),
+        showsNames ? cluster.load() : cluster.load().withoutNames(),
         isLeading ? sources.load().readBrokerActivities() : Map.of());
-  }
-
-  private static DescribeQuorumResponse.Partition describeWithoutProgress(
-      RaftStatus status, int leaderId) {
-    return new DescribeQuorumResponseBuilder.Partition()
-        .setLeaderId(leaderId)
-        .setLeaderEpoch(status.epoch())
-        .setHighWatermark(status.highWatermark())
-        .setCurrentVoters(
-            status.voters().keySet().stream()
-                .map(id -> new DescribeQuorumResponse.ReplicaState(id, Uuid.ZERO, -1, -1, -1))
-                .toList())
-        .build();
   }
 }

@@ -9,6 +9,7 @@ import io.towline.protocol.message.common.ApiVersionsRequest;
 import io.towline.protocol.message.quorum.Listener;
 import io.towline.raft.Handovers;
 import io.towline.server.client.ToolClient;
+import io.towline.server.status.LeaderFindings;
 import io.towline.server.status.NodeComponents;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks which voters answer this node, since only a leader learns that from the Raft protocol, and
- * reads their last handovers. It sends requests only while a status page is open. Thread-safe.
+ * reads their status values. It sends requests only while a status page is open. Thread-safe.
  */
 final class VoterProbes {
   private static final int TIMEOUT_MS = 1500;
@@ -32,9 +33,14 @@ final class VoterProbes {
    *
    * @param handover the voter's {@link Handovers#describeLastHandover}, or null if it reported none
    * @param pageAddress see {@link StatusKeys#PAGE_ADDRESS}
+   * @param findings null unless the voter leads
    */
   record Contact(
-      String address, boolean reachable, @Nullable String handover, @Nullable String pageAddress) {}
+      String address,
+      boolean reachable,
+      @Nullable String handover,
+      @Nullable String pageAddress,
+      @Nullable LeaderFindings findings) {}
 
   private final NodeComponents node;
 
@@ -82,17 +88,24 @@ final class VoterProbes {
             .createSender(listener.host(), listener.port());
     return sender
         .send(ApiVersionsRequest.DEFAULT, TIMEOUT_MS)
-        .thenCompose(_ -> readValue(sender, voterId, StatusKeys.HANDOVER))
-        .thenCompose(handover ->
-            readValue(sender, voterId, StatusKeys.PAGE_ADDRESS)
-                .thenApply(pageAddress ->
-                    new Contact(
-                        address,
-                        /* reachable= */ true,
-                        handover.orElse(null),
-                        pageAddress.orElse(null))))
-        .exceptionally(_ -> new Contact(address, /* reachable= */ false, null, null))
+        .thenCompose(_ -> readContact(sender, voterId, address))
+        .exceptionally(_ -> new Contact(address, /* reachable= */ false, null, null, null))
         .whenComplete((_, _) -> sender.close());
+  }
+
+  private static CompletableFuture<Contact> readContact(
+      RequestSender sender, int voterId, String address) {
+    var handover = readValue(sender, voterId, StatusKeys.HANDOVER);
+    var pageAddress = readValue(sender, voterId, StatusKeys.PAGE_ADDRESS);
+    var findings = readValue(sender, voterId, StatusKeys.LEADER_FINDINGS);
+    return CompletableFuture.allOf(handover, pageAddress, findings)
+        .thenApply(_ ->
+            new Contact(
+                address,
+                /* reachable= */ true,
+                handover.join().orElse(null),
+                pageAddress.join().orElse(null),
+                findings.join().map(LeaderFindings::decode).orElse(null)));
   }
 
   private static CompletableFuture<Optional<String>> readValue(

@@ -19,7 +19,7 @@ final class LoadText {
 
   private LoadText() {}
 
-  static List<String> formatLoad(ClusterLoad load) {
+  static List<String> formatLoad(ClusterLoad load, int brokerCount) {
     var lines = new ArrayList<String>();
     BalanceStatus balance = load.balance();
     if (balance != null) {
@@ -37,6 +37,9 @@ final class LoadText {
     }
     if (load.activity() != null) {
       lines.addAll(formatActivity(load.activity()));
+      lines.add(
+          "Clients, lag and copies are from %d of %d brokers, and omit share groups."
+              .formatted(load.activity().brokerCount(), brokerCount));
     }
     return lines;
   }

@@ -148,7 +148,8 @@ public final class StatusCommand implements Callable<Integer> {
       System.out.println(Json.format(report));
     } else {
       System.out.println(StatusText.formatStatus(report.status()));
-      LoadText.formatLoad(report.load()).forEach(System.out::println);
+      LoadText.formatLoad(report.load(), report.status().brokers().size())
+          .forEach(System.out::println);
     }
   }
 

@@ -81,6 +81,9 @@ final class StatusText {
                         partition.index(),
                         BalanceText.formatName(partition.problem()),
                         partition.missingBrokerIds())));
+    if (status.unhealthyPartitions().size() > MAX_LISTED_TOPICS) {
+      lines.add("  and %,d more".formatted(partitions.unhealthy() - MAX_LISTED_TOPICS));
+    }
     if (partitions.underMinIsr() > 0) {
       lines.add(
           "Partitions below their minimum ISR refuse acks=all writes. Start their missing replicas.");

@@ -87,10 +87,11 @@ public record ClusterStatus(
       @Nullable String build,
       Set<Uuid> offlineDirectories) {
     public boolean hasProblem() {
-      return !state.equals("active")
-          || lag.lagging()
-          || suspicion != null
-          || !offlineDirectories.isEmpty();
+      return hasProblemInMetadata() || lag.lagging() || suspicion != null;
+    }
+
+    boolean hasProblemInMetadata() {
+      return !state.equals("active") || !offlineDirectories.isEmpty();
     }
   }
 
@@ -99,6 +100,7 @@ public record ClusterStatus(
    * under-replicated.
    *
    * @param copyingReplicas the replicas that reassignments are adding and that are not in sync yet
+   * @param unhealthy the partitions with any {@link PartitionHealth.Problem}
    */
   public record Partitions(
       int topicCount,
@@ -108,7 +110,8 @@ public record ClusterStatus(
       int reassigning,
       int copyingReplicas,
       int underMinIsr,
-      int blockedReassignments) {
+      int blockedReassignments,
+      int unhealthy) {
     static Partitions countPartitions(MetadataImage image, PartitionHealth health) {
       return new Partitions(
           image.topicCount(),
@@ -118,7 +121,8 @@ public record ClusterStatus(
           image.countPartitions(PartitionCondition.REASSIGNING),
           health.copyingReplicaCount(),
           health.underMinIsrCount(),
-          health.blockedReassignmentCount());
+          health.blockedReassignmentCount(),
+          health.unhealthyCount());
     }
   }
 

@@ -5,6 +5,7 @@ import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
+import io.towline.metadata.TopicNames;
 import io.towline.metadata.config.TopicConfigs;
 import io.towline.protocol.Uuid;
 import java.util.ArrayList;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param underMinIsrCount partitions with a leader that refuses {@code acks=all}
  * @param blockedReassignmentCount reassignments that wait for a broker that is not active
- * @param examples the worst {@link #MAX_EXAMPLE_COUNT}
+ * @param unhealthyCount partitions with any {@link Problem}
+ * @param examples the worst {@link #MAX_EXAMPLE_COUNT} of those, with internal topics last
  * @param offlineDirectories by broker id, the failed directories that have replicas
  */
 public record PartitionHealth(
@@ -32,16 +34,18 @@ public record PartitionHealth(
     int underMinIsrCount,
     int copyingReplicaCount,
     int blockedReassignmentCount,
+    int unhealthyCount,
     List<UnhealthyPartition> examples,
     Map<Integer, Set<Uuid>> offlineDirectories,
     List<String> topicsWithMinIsrOne) {
   static final int MAX_EXAMPLE_COUNT = 20;
   public static final PartitionHealth HEALTHY =
-      new PartitionHealth(0, 0, 0, 0, List.of(), Map.of(), List.of());
+      new PartitionHealth(0, 0, 0, 0, 0, List.of(), Map.of(), List.of());
 
   private static final String MIN_ISR_KEY = TopicConfigs.MIN_INSYNC_REPLICAS.name();
   private static final Comparator<UnhealthyPartition> WORST_FIRST =
       Comparator.comparing(UnhealthyPartition::problem)
+          .thenComparing(partition -> TopicNames.isInternal(partition.topic()))
           .thenComparing(UnhealthyPartition::topic)
           .thenComparingInt(UnhealthyPartition::index);
 
@@ -63,6 +67,7 @@ public record PartitionHealth(
         underMinIsrCount,
         copyingReplicaCount,
         blockedReassignmentCount,
+        unhealthyCount,
         List.of(),
         offlineDirectories,
         List.of());
@@ -122,6 +127,7 @@ public record PartitionHealth(
         underMinIsrCount,
         copyingCount,
         blockedCount,
+        examples.size(),
         examples.stream().sorted(WORST_FIRST).limit(MAX_EXAMPLE_COUNT).toList(),
         directories,
         setsMinIsrOne ? List.of(topic.name()) : List.of());
@@ -143,6 +149,7 @@ public record PartitionHealth(
         computeSum(parts, PartitionHealth::underMinIsrCount),
         computeSum(parts, PartitionHealth::copyingReplicaCount),
         computeSum(parts, PartitionHealth::blockedReassignmentCount),
+        computeSum(parts, PartitionHealth::unhealthyCount),
         List.copyOf(examples),
         directories,
         parts.stream().flatMap(part -> part.topicsWithMinIsrOne().stream()).sorted().toList());

@@ -1,7 +1,6 @@
 package io.towline.server.status;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.MetadataImage;
@@ -79,7 +78,7 @@ class HealthTrackerTest {
     assertThat(health.examples().getFirst().problem()).isEqualTo(Problem.OFFLINE);
   }
 
-  // Expected to fail: journal/bugs/other/U-700-status-page.md
+  // journal/bugs/other/U-700-status-page.md
   @Test
   void listsAUserTopicAmongEquallyUnhealthyInternalPartitions() {
     builder.replay(createChange(7).setIsr(new int[] {1, 3}).build());
@@ -97,10 +96,8 @@ class HealthTrackerTest {
     }
     PartitionHealth health = computeHealth();
     assertThat(health.underReplicatedCount()).isEqualTo(51);
-
-    assertThatThrownBy(
-            () -> assertThat(health.examples()).map(UnhealthyPartition::topic).contains("orders"))
-        .isInstanceOf(AssertionError.class);
+    assertThat(health.unhealthyCount()).isEqualTo(51);
+    assertThat(health.examples().getFirst().topic()).isEqualTo("orders");
   }
 
   @Test
