@@ -74,6 +74,7 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
   boolean isBelowMinIsr;
   boolean isLoadStalled;
   int loadCount;
+  long maxBatchBytes = Integer.MAX_VALUE;
 
   /** The number of committed metadata records that the image lacks. */
   int metadataLag;
@@ -323,6 +324,11 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
     while (startOffset < offset) {
       startOffset += committed.removeFirst().recordCount();
     }
+  }
+
+  @Override
+  public long getMaxBatchBytes() {
+    return maxBatchBytes;
   }
 
   @Override

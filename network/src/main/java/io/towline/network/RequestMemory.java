@@ -71,6 +71,14 @@ public interface RequestMemory extends MemoryMeter {
    */
   ByteBuffer allocateResponseBuffer(int capacity);
 
+  /**
+   * The same for a batch that exceeds a follower's response size. Such batches have memory of their
+   * own, which is refused while other transfers fill it.
+   */
+  default ByteBuffer allocateLargeBatchBuffer(int capacity) {
+    return allocateResponseBuffer(capacity);
+  }
+
   /** Returns whether the connection sends a file's bytes without a copy, which TLS does not. */
   default boolean canSendFiles() {
     return false;

@@ -52,6 +52,11 @@ record ReplicaCoordinatorLog(
   }
 
   @Override
+  public long getMaxBatchBytes() {
+    return replica.getMaxBatchBytes();
+  }
+
+  @Override
   public void deleteRecordsBefore(long offset) {
     try {
       replica.deleteRecords(offset);

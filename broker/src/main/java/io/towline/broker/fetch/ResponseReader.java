@@ -47,6 +47,12 @@ public final class ResponseReader {
   /** Below this size, a copy costs less than a system call of its own. */
   private static final int MIN_FILE_REGION_BYTES = 64 << 10;
 
+  /** A batch above this size and above the response's limit is a large batch. */
+  private static final int MAX_ORDINARY_BATCH_BYTES = 2 << 20;
+
+  /** Paces the requests of a fetcher that waits for memory and has nothing else to receive. */
+  private static final int MEMORY_RETRY_DELAY_MS = 10;
+
   private final Replicas replicas;
   private final Executor followerDiskExecutor;
   private final Executor consumerDiskExecutor;
@@ -105,6 +111,10 @@ public final class ResponseReader {
     private int nextIndex;
     private int remainingBytes;
     private boolean hasRecords;
+    private boolean lacksMemory;
+
+    /** Whether the plan at {@code nextIndex} starts with a large batch. */
+    private boolean isLargeBatch;
 
     /** Those of the records that were read for the plan at {@code nextIndex}. */
     private List<FetchResponse.AbortedTransaction> abortedTransactions = List.of();
@@ -135,6 +145,7 @@ public final class ResponseReader {
       for (; nextIndex < plans.size(); nextIndex++) {
         ReadPlan plan = plans.get(nextIndex);
         abortedTransactions = List.of();
+        isLargeBatch = false;
         if (plan.restartsFollower()) {
           addRestart(plan);
           continue;
@@ -166,8 +177,11 @@ public final class ResponseReader {
           addPartition(plan, ReadBounds.ofError(e.error()), Records.EMPTY);
         } catch (MemoryLimitException _) {
           // The fetcher asks again for these records, as after any response that is full.
-          remainingBytes = 0;
-          hasRecords = true;
+          lacksMemory = true;
+          if (!isLargeBatch) {
+            remainingBytes = 0;
+            hasRecords = true;
+          }
           addPartition(plan, plan.bounds(), Records.EMPTY);
         } catch (IOException e) {
           LOG.error(
@@ -183,7 +197,14 @@ public final class ResponseReader {
           addPartition(plan, ReadBounds.ofError(ErrorCode.KAFKA_STORAGE_ERROR), Records.EMPTY);
         }
       }
-      fetcher.responder().accept(content.toResponse(sessionId));
+      FetchResponse response = content.toResponse(sessionId);
+      if (lacksMemory && !hasRecords) {
+        fetcher
+            .scheduler()
+            .schedule(() -> fetcher.responder().accept(response), MEMORY_RETRY_DELAY_MS);
+      } else {
+        fetcher.responder().accept(response);
+      }
     }
 
     /** Returns null if the read needs the disk and must not block. */
@@ -305,8 +326,16 @@ public final class ResponseReader {
         throws IOException {
       // The first batch goes out whole even above the limits, so that the fetcher makes progress.
       Records cached = log.readCached(offset, maxOffset, maxBytes, !hasRecords);
-      if (cached != null || !mayBlock) {
-        return cached;
+      boolean mustCopy =
+          cached != null && senderId >= 0 && isLargeBatch(cached.sizeBytes(), maxBytes);
+      if (!mayBlock || (cached != null && !mustCopy)) {
+        return mustCopy ? null : cached;
+      }
+      if (cached != null) {
+        // The encoder's copy would count as ordinary traffic, and its failure close the connection.
+        ByteBuffer bytes = allocateBuffer(log, cached.sizeBytes(), maxBytes);
+        cached.copyTo(bytes);
+        return new Records.Memory(bytes.flip());
       }
       closeFileRead();
       fileRead =
@@ -317,8 +346,30 @@ public final class ResponseReader {
               maxBytes,
               !hasRecords,
               /* usesPageCache= */ !isCatchUp,
-              fetcher.memory()::allocateResponseBuffer);
+              capacity -> allocateBuffer(log, capacity, maxBytes));
       return new Records.Memory(fileRead.getBatches());
+    }
+
+    private static boolean isLargeBatch(int sizeBytes, int maxBytes) {
+      return sizeBytes > Math.max(maxBytes, MAX_ORDINARY_BATCH_BYTES);
+    }
+
+    private ByteBuffer allocateBuffer(PartitionLog log, int capacity, int maxBytes) {
+      isLargeBatch = isLargeBatch(capacity, maxBytes);
+      if (!isLargeBatch || senderId < 0) {
+        return fetcher.memory().allocateResponseBuffer(capacity);
+      }
+      long limitBytes = replicas.getBroker().getMaxBatchBytes();
+      if (capacity > limitBytes) {
+        LOG.error(
+            "Cannot send a batch of {} bytes in {} to broker {}: the limit is {} bytes, a quarter of the heap and of the direct memory. Raise both on all replicas",
+            capacity,
+            log.getDirectory(),
+            senderId,
+            limitBytes);
+        throw new ApiException(ErrorCode.KAFKA_STORAGE_ERROR);
+      }
+      return fetcher.memory().allocateLargeBatchBuffer(capacity);
     }
 
     private void closeFileRead() throws IOException {

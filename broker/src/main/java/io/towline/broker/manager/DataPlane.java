@@ -84,6 +84,7 @@ public final class DataPlane {
             environment.diskExecutor(),
             config.get(ReplicaSettings.REPLICA_LAG_TIME_MAX_MS),
             config.get(ReplicaSettings.STALL_TIMEOUT_MS),
+            environment.resources().getPool(MemoryOwner.LARGE_BATCHES).getLimitBytes(),
             environment.contentionCheck(),
             createFollowerReads(config),
             checks);

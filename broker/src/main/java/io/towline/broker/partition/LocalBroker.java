@@ -29,6 +29,7 @@ public final class LocalBroker {
   private final Scheduler scheduler;
   private final Executor diskExecutor;
   private final long maxLagMs;
+  private final long maxBatchBytes;
   private final FollowerReads followerReads;
   private final SafetyChecks checks;
   private final LeadershipLease lease = new LeadershipLease();
@@ -55,6 +56,7 @@ public final class LocalBroker {
       Executor diskExecutor,
       long maxLagMs,
       long minStallMs,
+      long maxBatchBytes,
       BooleanSupplier contentionCheck,
       FollowerReads followerReads,
       SafetyChecks checks) {
@@ -63,6 +65,7 @@ public final class LocalBroker {
     this.id = id;
     this.scheduler = scheduler;
     this.maxLagMs = maxLagMs;
+    this.maxBatchBytes = maxBatchBytes;
     this.checks = checks;
     latencies =
         new LatencyMonitor(
@@ -115,6 +118,11 @@ public final class LocalBroker {
 
   public long getMaxLagMs() {
     return maxLagMs;
+  }
+
+  /** Returns the size of the largest batch that this broker can send to a follower. */
+  public long getMaxBatchBytes() {
+    return maxBatchBytes;
   }
 
   public LeadershipLease getLease() {

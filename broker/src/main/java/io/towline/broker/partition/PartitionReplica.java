@@ -118,6 +118,11 @@ public final class PartitionReplica {
     return getReplicaLog().getStore();
   }
 
+  /** Returns the size above which every append is refused, whatever the topic allows. */
+  public long getMaxBatchBytes() {
+    return broker.getMaxBatchBytes();
+  }
+
   public TopicPolicy getPolicy() {
     return state.getPolicy();
   }

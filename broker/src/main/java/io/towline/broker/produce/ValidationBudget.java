@@ -25,10 +25,7 @@ final class ValidationBudget implements MemoryMeter {
   /** Compression takes about this many times as long as decompression. */
   private static final int COMPRESSION_WORK_FACTOR = 8;
 
-  /**
-   * A batch must fit the memory for replication, and compaction holds it decompressed several
-   * times.
-   */
+  /** Compaction holds a batch decompressed several times. */
   private static final int BATCH_SHARE_DIVISOR = 4;
 
   private static final int MIN_BATCH_LIMIT_BYTES = 16 << 20;

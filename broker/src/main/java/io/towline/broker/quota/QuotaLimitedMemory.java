@@ -39,6 +39,11 @@ record QuotaLimitedMemory(RequestMemory delegate, IntSupplier quotaAllowanceByte
   }
 
   @Override
+  public ByteBuffer allocateLargeBatchBuffer(int capacity) {
+    return delegate.allocateLargeBatchBuffer(capacity);
+  }
+
+  @Override
   public boolean canSendFiles() {
     return delegate.canSendFiles();
   }

@@ -9,6 +9,12 @@ public enum MemoryOwner {
   CLIENT_TRAFFIC(4, true),
   /** Requests and responses of the quorum, of heartbeats and of replication. */
   CLUSTER_TRAFFIC(8, true),
+  /**
+   * The batches that exceed a follower's response size, while they are sent. They take only direct
+   * memory. The limit is also that of every append, so that each batch can be replicated.
+   */
+  LARGE_BATCHES(4, true),
+
   /** Recent record batches of all data directories. */
   BATCH_CACHE(8, false),
   /** The sequence numbers of idempotent producers in all partitions. */

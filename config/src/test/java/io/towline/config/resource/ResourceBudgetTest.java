@@ -11,6 +11,7 @@ class ResourceBudgetTest {
     ResourceBudget budget = ResourceBudget.createForProcess();
     long assignedBytes =
         Arrays.stream(MemoryOwner.values())
+            .filter(owner -> owner != MemoryOwner.LARGE_BATCHES)
             .mapToLong(owner -> budget.getPool(owner).getLimitBytes())
             .sum();
     long heapBytes = Runtime.getRuntime().maxMemory();

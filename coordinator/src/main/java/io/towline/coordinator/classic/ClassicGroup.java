@@ -141,7 +141,9 @@ public final class ClassicGroup implements Group {
     }
     if (state == State.SYNCING && member.id.equals(leaderId)) {
       long currentBytes = estimateBytes();
-      context.getMemory().reserve(currentBytes, currentBytes + members.estimateAddedBytes(request));
+      long requestedBytes = currentBytes + members.estimateAddedBytes(request);
+      requireStorableSize(requestedBytes);
+      context.getMemory().reserve(currentBytes, requestedBytes);
     }
     CompletableFuture<SyncGroupResponse> response = member.beginSync();
     if (state == State.STABLE) {
@@ -219,6 +221,19 @@ public final class ClassicGroup implements Group {
   /** Writes the group to the log. */
   public void persistGroup() {
     writeValue(toValue());
+  }
+
+  /** The whole group is one record. */
+  private void requireStorableSize(long sizeBytes) {
+    long limitBytes = context.getHost().getMaxRecordBytes();
+    if (sizeBytes > limitBytes) {
+      String message =
+          "Group %s needs a record of about %d bytes, above the %d that this broker's memory can replicate"
+              .formatted(groupId, sizeBytes, limitBytes);
+      // SyncGroup has no field for the message.
+      LOG.warn("{}", message);
+      throw new ApiException(ErrorCode.COORDINATOR_NOT_AVAILABLE, message);
+    }
   }
 
   private void writeValue(ClassicGroupValue value) {

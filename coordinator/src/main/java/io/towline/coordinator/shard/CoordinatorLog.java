@@ -29,6 +29,11 @@ public interface CoordinatorLog {
 
   long getEndOffset();
 
+  /** Returns the size above which {@link #append} refuses a batch. */
+  default long getMaxBatchBytes() {
+    return Integer.MAX_VALUE;
+  }
+
   /** Deletes the records below the committed {@code offset}, if this broker still leads. */
   void deleteRecordsBefore(long offset);
 

@@ -34,6 +34,9 @@ public interface ShardHost {
   /** Returns an offset at or below that of the next record that the shard writes. */
   long getLogEndOffset();
 
+  /** Returns the size above which a record fails its append, and with it the whole shard's load. */
+  long getMaxRecordBytes();
+
   /** See {@link CoordinatorLog#deleteRecordsBefore}. */
   void deleteRecordsBefore(long offset);
 

@@ -192,6 +192,11 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
   }
 
   @Override
+  public long getMaxRecordBytes() {
+    return log.getMaxBatchBytes() - TARGET_BATCH_BYTES;
+  }
+
+  @Override
   public void deleteRecordsBefore(long offset) {
     log.deleteRecordsBefore(offset);
   }

@@ -118,6 +118,8 @@ public final class NettyNetwork implements Network {
                 "the limit for cluster traffic",
                 resources.getPool(MemoryOwner.CLUSTER_TRAFFIC),
                 System::nanoTime),
+            TrafficMemory.createForLargeBatches(
+                resources.getPool(MemoryOwner.LARGE_BATCHES), System::nanoTime),
             createEventLoops("cluster", Math.ceilDiv(loopCount, 2)),
             eventLoops,
             security.usesTls() ? createEventLoops("handshake", loopCount) : eventLoops,

@@ -93,6 +93,12 @@ final class ScriptedBroker {
   int produceVersion = 12;
   int followerFetchCount;
 
+  /** Applies from the next start on. */
+  long heapBytes = 1 << 30;
+
+  /** The memory of each fetch that this broker serves. */
+  RequestMemory fetchMemory = RequestMemory.UNCOUNTED;
+
   /** Replaces the cluster's controller for expansions, from the next start on. */
   @Nullable ControllerChannel expansionChannel;
 
@@ -196,7 +202,7 @@ final class ScriptedBroker {
                 new DirectPeers(() -> isIsolated || isCatchUpIsolated),
                 cluster.controller,
                 new Random(brokerEpoch),
-                new ResourceBudget(1 << 30, 1 << 30, 65_536),
+                new ResourceBudget(heapBytes, heapBytes, 65_536),
                 () -> false),
             new ProposalChannels(
                 cluster.controller, requireNonNullElse(expansionChannel, cluster.controller)),
@@ -320,7 +326,7 @@ final class ScriptedBroker {
                 LISTENER,
                 scheduler,
                 connection,
-                RequestMemory.UNCOUNTED,
+                fetchMemory,
                 result::complete));
     return result;
   }

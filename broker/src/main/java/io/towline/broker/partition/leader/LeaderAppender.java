@@ -177,6 +177,12 @@ final class LeaderAppender {
   }
 
   private AppendResult writeBatch(RecordBatch batch, long nowMs) {
+    if (batch.sizeBytes() > broker.getMaxBatchBytes()) {
+      throw new ApiException(
+          ErrorCode.MESSAGE_TOO_LARGE,
+          "The record batch has %d bytes, above the %d that this broker's memory can replicate"
+              .formatted(batch.sizeBytes(), broker.getMaxBatchBytes()));
+    }
     var result = new AppendResult(getLog().getEndOffset(), batch.maxTimestamp());
     batch.setBaseOffset(result.baseOffset());
     batch.setLeaderEpoch(leaderEpoch);

@@ -23,7 +23,12 @@ public final class ConnectionMemory implements MemoryMeter {
   private static final long MAX_CONTROL_REQUEST_BYTES = 8 << 10;
 
   private final Consumer<MemoryLimitException> evictionHandler;
+  private final TrafficMemory largeBatchTraffic;
   private volatile TrafficMemory traffic;
+
+  /** This connection's account in {@link #largeBatchTraffic}, from its first large batch on. */
+  @GuardedBy("this")
+  private @Nullable ConnectionMemory largeBatchAccount;
 
   @GuardedBy("this")
   private long reclaimableBytes;
@@ -142,10 +147,20 @@ public final class ConnectionMemory implements MemoryMeter {
     @Override
     public ByteBuffer allocateResponseBuffer(int capacity) {
       reserve(capacity);
+      return getOrCreateBuffers().allocateBuffer(capacity, null);
+    }
+
+    @Override
+    public ByteBuffer allocateLargeBatchBuffer(int capacity) {
+      ConnectionMemory account = reserveLargeBatch(capacity);
+      return getOrCreateBuffers().allocateBuffer(capacity, account);
+    }
+
+    private ResponseBuffers getOrCreateBuffers() {
       if (buffers == null) {
         buffers = new ResponseBuffers();
       }
-      return buffers.allocateBuffer(capacity);
+      return buffers;
     }
 
     @Override
@@ -235,6 +250,15 @@ public final class ConnectionMemory implements MemoryMeter {
 
   /** {@code evictionHandler} closes the connection later. It runs on any thread, under a lock. */
   public ConnectionMemory(TrafficMemory traffic, Consumer<MemoryLimitException> evictionHandler) {
+    this(traffic, traffic, evictionHandler);
+  }
+
+  /** The same, where {@code largeBatchTraffic} counts a follower's large batches. */
+  public ConnectionMemory(
+      TrafficMemory traffic,
+      TrafficMemory largeBatchTraffic,
+      Consumer<MemoryLimitException> evictionHandler) {
+    this.largeBatchTraffic = largeBatchTraffic;
     this.traffic = traffic;
     this.evictionHandler = evictionHandler;
     traffic.addAccount(this);
@@ -280,6 +304,29 @@ public final class ConnectionMemory implements MemoryMeter {
     update(-stateBytes, 0);
     stateBytes = 0;
     traffic.removeAccount(this);
+    if (largeBatchAccount != null) {
+      largeBatchAccount.close();
+    }
+  }
+
+  /** Notes that the peer has received further bytes of a response. */
+  public synchronized void recordSentBytes() {
+    progressNanos = traffic.getNowNanos();
+    if (largeBatchAccount != null) {
+      largeBatchAccount.recordSentBytes();
+    }
+  }
+
+  /** Returns the account that now holds {@code sizeBytes}, or throws as a reservation does. */
+  private synchronized ConnectionMemory reserveLargeBatch(int sizeBytes) {
+    if (isClosed) {
+      throw new MemoryLimitException("the connection has closed");
+    }
+    if (largeBatchAccount == null) {
+      largeBatchAccount = new ConnectionMemory(largeBatchTraffic, evictionHandler);
+    }
+    largeBatchAccount.reserve(sizeBytes);
+    return largeBatchAccount;
   }
 
   public synchronized boolean isCharged() {
@@ -290,7 +337,7 @@ public final class ConnectionMemory implements MemoryMeter {
     return chargedReclaimableBytes;
   }
 
-  /** Returns when the connection last held nothing or had a request answered. */
+  /** Returns when the connection last held nothing, had a request answered or sent bytes. */
   long getProgressNanos() {
     return progressNanos;
   }

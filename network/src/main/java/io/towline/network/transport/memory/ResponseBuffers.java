@@ -7,7 +7,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.UnpooledDirectByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.DefaultFileRegion;
 import io.netty.channel.FileRegion;
 import io.netty.util.AbstractReferenceCounted;
@@ -36,46 +35,61 @@ public final class ResponseBuffers extends AbstractReferenceCounted {
   /** A client that holds a deleted file open may read nothing for this many intervals. */
   private static final int MAX_STALLED_CHECK_COUNT = 10;
 
-  /**
-   * The message that a channel is writing, by identity, and the bytes that it has written of it.
-   */
-  private record WritePosition(int messageHash, long writtenBytes) {}
+  /** {@code largeBatchAccount} counts {@code bytes}; if it is null, the request's memory does. */
+  private record Buffer(ByteBuf bytes, @Nullable ConnectionMemory largeBatchAccount) {
+    void release() {
+      int capacity = bytes.capacity();
+      bytes.release();
+      if (largeBatchAccount != null) {
+        largeBatchAccount.release(capacity);
+      }
+    }
 
-  private final List<ByteBuf> buffers = new ArrayList<>(1);
+    int getRequestBytes() {
+      return largeBatchAccount == null ? bytes.capacity() : 0;
+    }
+  }
+
+  private final List<Buffer> buffers = new ArrayList<>(1);
   private final List<FileLease> leases = new ArrayList<>();
   private final Map<Records.File, FileLease> leasesByRegion = new HashMap<>();
   private long sizeBytes;
-  private long fileBytes;
+  private long recordBytes;
   private @Nullable ScheduledFuture<?> leaseTimer;
   private @Nullable WritePosition writePosition;
   private int stalledCheckCount;
 
-  /** Returns the size of the buffers. */
+  /** Returns the size of the buffers that the request's memory counts. */
   public long getSizeBytes() {
     return sizeBytes;
   }
 
-  public long getFileBytes() {
-    return fileBytes;
+  /** Returns the size of all buffers and files. */
+  public long getRecordBytes() {
+    return recordBytes;
   }
 
-  ByteBuffer allocateBuffer(int capacity) {
-    ByteBuf buffer = ALLOCATOR.directBuffer(capacity);
+  ByteBuffer allocateBuffer(int capacity, @Nullable ConnectionMemory largeBatchAccount) {
+    var buffer = new Buffer(ALLOCATOR.directBuffer(capacity), largeBatchAccount);
     buffers.add(buffer);
-    sizeBytes += capacity;
-    return buffer.nioBuffer(0, capacity).slice();
+    sizeBytes += buffer.getRequestBytes();
+    recordBytes += capacity;
+    return buffer.bytes.nioBuffer(0, capacity).slice();
   }
 
-  /** Frees the latest buffer, keeps {@code lease} in its place, and returns the freed bytes. */
+  /**
+   * Frees the latest buffer, keeps {@code lease} in its place, and returns the request's freed
+   * bytes.
+   */
   int replaceLastBuffer(FileLease lease) {
-    ByteBuf buffer = buffers.removeLast();
-    int capacity = buffer.capacity();
+    Buffer buffer = buffers.removeLast();
+    int requestBytes = buffer.getRequestBytes();
+    sizeBytes -= requestBytes;
+    recordBytes += lease.region().sizeBytes() - buffer.bytes.capacity();
     buffer.release();
-    sizeBytes -= capacity;
-    fileBytes += lease.region().sizeBytes();
     leases.add(lease);
     leasesByRegion.putIfAbsent(lease.region(), lease);
-    return capacity;
+    return requestBytes;
   }
 
   /** Returns a message with the content of {@code slice} that keeps all the buffers valid. */
@@ -136,17 +150,16 @@ public final class ResponseBuffers extends AbstractReferenceCounted {
     if (leaseTimer != null) {
       leaseTimer.cancel(false);
     }
-    buffers.forEach(ByteBuf::release);
+    buffers.forEach(Buffer::release);
     leases.forEach(FileLease::release);
   }
 
   private void checkLeases(Channel channel) {
-    ChannelOutboundBuffer output = channel.unsafe().outboundBuffer();
-    if (output == null || leases.stream().noneMatch(FileLease::isObsolete)) {
+    WritePosition position = WritePosition.findPosition(channel);
+    if (position == null || leases.stream().noneMatch(FileLease::isObsolete)) {
       return;
     }
-    var position =
-        new WritePosition(System.identityHashCode(output.current()), output.currentProgress());
+
     stalledCheckCount = position.equals(writePosition) ? stalledCheckCount + 1 : 0;
     writePosition = position;
     if (stalledCheckCount >= MAX_STALLED_CHECK_COUNT) {

@@ -29,10 +29,11 @@ public final class TrafficMemory {
   /** Before this time without progress, a connection is closed only for one that holds less. */
   private static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(100);
 
-  private record Candidate(ConnectionMemory account, long sizeBytes, long stallNanos) {
-    boolean isStalled() {
-      return stallNanos >= MIN_STALL_NANOS;
-    }
+  /** A slow link frees space in a socket's buffer only every few seconds. */
+  private static final long MIN_LARGE_BATCH_STALL_NANOS = MILLISECONDS.toNanos(5_000);
+
+  private record Candidate(
+      ConnectionMemory account, long sizeBytes, long stallNanos, boolean isStalled) {
 
     double getScore() {
       return (double) sizeBytes * (stallNanos + MIN_STALL_NANOS);
@@ -42,6 +43,7 @@ public final class TrafficMemory {
   private final String limitName;
   private final MemoryPool pool;
   private final LongSupplier clockNanos;
+  private final boolean holdsLargeBatches;
 
   /** Concurrent, so that accepting a connection never waits for a scan. */
   private final Set<ConnectionMemory> accounts = ConcurrentHashMap.newKeySet();
@@ -55,9 +57,24 @@ public final class TrafficMemory {
 
   /** {@code limitName} names the limit in messages. */
   public TrafficMemory(String limitName, MemoryPool pool, LongSupplier clockNanos) {
+    this(limitName, pool, clockNanos, /* holdsLargeBatches= */ false);
+  }
+
+  private TrafficMemory(
+      String limitName, MemoryPool pool, LongSupplier clockNanos, boolean holdsLargeBatches) {
+    this.holdsLargeBatches = holdsLargeBatches;
     this.limitName = limitName;
     this.pool = pool;
     this.clockNanos = clockNanos;
+  }
+
+  /**
+   * Creates the memory for the large batches of followers. One batch may fill it, and a transfer
+   * that makes progress is never closed, since the refused follower can wait.
+   */
+  public static TrafficMemory createForLargeBatches(MemoryPool pool, LongSupplier clockNanos) {
+    return new TrafficMemory(
+        "the limit for large batches", pool, clockNanos, /* holdsLargeBatches= */ true);
   }
 
   public MemoryPool getPool() {
@@ -118,7 +135,7 @@ public final class TrafficMemory {
   void reserve(ConnectionMemory requester, long sizeBytes, long holdingBytes) {
     long limitBytes = pool.getLimitBytes();
     long ceilingBytes = limitBytes;
-    if (holdingBytes > SMALL_HOLDING_BYTES) {
+    if (holdingBytes > SMALL_HOLDING_BYTES && !holdsLargeBatches) {
       ceilingBytes -= holdingBytes > ORDINARY_HOLDING_BYTES ? limitBytes / 8 : limitBytes / 16;
     }
     boolean isGranted =
@@ -165,9 +182,11 @@ public final class TrafficMemory {
     for (ConnectionMemory account : accounts) {
       long sizeBytes = account.getReclaimableBytes();
       if (sizeBytes > 0 && !account.equals(requester)) {
-        var candidate = new Candidate(account, sizeBytes, nowNanos - account.getProgressNanos());
-        if (candidate.isStalled() || sizeBytes > holdingBytes) {
-          candidates.add(candidate);
+        long stallNanos = nowNanos - account.getProgressNanos();
+        boolean isStalled =
+            stallNanos >= (holdsLargeBatches ? MIN_LARGE_BATCH_STALL_NANOS : MIN_STALL_NANOS);
+        if (isStalled || (sizeBytes > holdingBytes && !holdsLargeBatches)) {
+          candidates.add(new Candidate(account, sizeBytes, stallNanos, isStalled));
         }
       }
     }

@@ -211,7 +211,7 @@ final class DirectExchange<Q extends Request<R>, R extends Response> extends Rec
       return output.writeFrame(content, encodedResponse, meter);
     }
     // The encoder does not copy these bytes, but the kernel or the cipher does.
-    meter.countWork(buffers.getSizeBytes() + buffers.getFileBytes());
+    meter.countWork(buffers.getRecordBytes());
     return buffers.getSizeBytes() + output.writeFrame(content, encodedResponse, meter, buffers);
   }
 

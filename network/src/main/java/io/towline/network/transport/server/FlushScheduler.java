@@ -17,10 +17,16 @@ final class FlushScheduler {
   private final ServerConnection connection;
   private final RequestQueue requests;
   private final ResponseQueue responses;
+  private final SendProgress progress;
   private final Runnable flushTask = this::flush;
   private boolean isFlushScheduled;
 
-  FlushScheduler(ServerConnection connection, RequestQueue requests, ResponseQueue responses) {
+  FlushScheduler(
+      ServerConnection connection,
+      RequestQueue requests,
+      ResponseQueue responses,
+      SendProgress progress) {
+    this.progress = progress;
     this.connection = connection;
     this.requests = requests;
     this.responses = responses;
@@ -46,5 +52,8 @@ final class FlushScheduler {
   void flush() {
     isFlushScheduled = false;
     responses.flush();
+    if (connection.getLoops().isClusterTraffic()) {
+      progress.startSampling();
+    }
   }
 }

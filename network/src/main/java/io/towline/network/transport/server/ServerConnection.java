@@ -68,7 +68,11 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
     closure = channel.newPromise();
     channel.config().setAllowHalfClosure(true);
     Traffic traffic = listener.traffic();
-    memory = new ConnectionMemory(traffic.clientMemory(), reason -> execute(() -> fail(reason)));
+    memory =
+        new ConnectionMemory(
+            traffic.clientMemory(),
+            traffic.largeBatchMemory(),
+            reason -> execute(() -> fail(reason)));
     slot =
         traffic
             .slots()
@@ -80,7 +84,9 @@ final class ServerConnection extends ChannelInboundHandlerAdapter implements Con
     requests =
         new RequestQueue(
             this, channel, responses, memory, new RequestDispatcher(this, responses, memory, slot));
-    flushes = new FlushScheduler(this, requests, responses);
+    flushes =
+        new FlushScheduler(
+            this, requests, responses, new SendProgress(channel, memory, this::schedule));
   }
 
   ListenerContext getListener() {

@@ -14,6 +14,7 @@ import io.towline.network.transport.memory.TrafficMemory;
 public record Traffic(
     TrafficMemory clientMemory,
     TrafficMemory clusterMemory,
+    TrafficMemory largeBatchMemory,
     EventLoopGroup clusterLoops,
     EventLoopGroup sharedLoops,
     EventLoopGroup handshakeLoops,

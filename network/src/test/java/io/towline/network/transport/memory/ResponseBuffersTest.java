@@ -98,7 +98,7 @@ class ResponseBuffersTest {
     channel.freezeTime();
     var lease = new Lease(new Records.File(file, 0, SEGMENT_BYTES), isDeleted);
     var buffers = new ResponseBuffers();
-    buffers.allocateBuffer(SEGMENT_BYTES);
+    buffers.allocateBuffer(SEGMENT_BYTES, null);
     buffers.replaceLastBuffer(lease);
     FileRegion region = requireNonNull(buffers.createRegion(lease.region(), channel));
     buffers.release();

@@ -1,7 +1,6 @@
 package io.towline.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.message.group.JoinGroupRequest;
 import io.towline.protocol.message.group.SyncGroupRequest;
@@ -9,9 +8,8 @@ import io.towline.protocol.record.RecordBatch;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
-class KnownLargeGroupBugsTest {
-  /** The size of both group_state and cluster_traffic at a heap of 128 MiB. */
+class LargeGroupTest {
+
   private static final int SHARE_BYTES = 16 << 20;
 
   private static final int MAX_FOLLOWER_RESPONSE_BYTES = SHARE_BYTES / 8 * 7;
@@ -23,6 +21,7 @@ class KnownLargeGroupBugsTest {
   // journal/bugs/transactions/T-647-group-record-never-replicated.md
   @Test
   void appendsNoBatchThatAFollowerCannotFetch() {
+    harness.maxBatchBytes = MAX_FOLLOWER_RESPONSE_BYTES;
     var protocols = List.of(new JoinGroupRequest.Protocol("range", new byte[1 << 20]));
     var join = new JoinGroupRequest(GROUP, 30_000, 30_000, "", null, "custom", protocols, null);
     var joined =
@@ -35,11 +34,12 @@ class KnownLargeGroupBugsTest {
     var assignments =
         List.of(new SyncGroupRequest.Assignment(joined.memberId(), new byte[14 << 20]));
     var sync = new SyncGroupRequest(GROUP, 1, joined.memberId(), null, null, null, assignments);
-    assertThat(harness.runDeferred(shard -> shard.getConsumerGroups().sync(sync))).isDone();
+    assertThat(harness.runDeferred(shard -> shard.getConsumerGroups().sync(sync)))
+        .isCompletedExceptionally();
     int largestBytes =
         harness.getBatches().stream().mapToInt(RecordBatch::sizeBytes).max().orElse(0);
 
-    assertThatThrownBy(() -> assertThat(largestBytes).isLessThan(MAX_FOLLOWER_RESPONSE_BYTES))
-        .isInstanceOf(AssertionError.class);
+    assertThat(largestBytes).isLessThan(MAX_FOLLOWER_RESPONSE_BYTES);
+    assertThat(harness.loadCount).isOne();
   }
 }

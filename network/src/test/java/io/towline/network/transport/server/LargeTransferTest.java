@@ -1,0 +1,111 @@
+package io.towline.network.transport.server;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.towline.config.resource.MemoryPool;
+import io.towline.network.MemoryLimitException;
+import io.towline.network.transport.memory.ConnectionMemory;
+import io.towline.network.transport.memory.TrafficMemory;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+
+/** See journal/bugs/network/N-648-followers-evict-each-other.md. */
+class LargeTransferTest {
+  private static final int MIB = 1 << 20;
+  private static final int STEP_MS = 40;
+
+  private long nowNanos;
+  private final MemoryPool clusterPool = new MemoryPool(4 * MIB);
+  private final MemoryPool largePool = new MemoryPool(8 * MIB);
+  private final TrafficMemory cluster = new TrafficMemory("limit", clusterPool, () -> nowNanos);
+  private final TrafficMemory large =
+      TrafficMemory.createForLargeBatches(largePool, () -> nowNanos);
+  private final List<MemoryLimitException> evictions = new ArrayList<>();
+  private final ConnectionMemory first = new ConnectionMemory(cluster, large, evictions::add);
+  private final ConnectionMemory second = new ConnectionMemory(cluster, large, evictions::add);
+  private final Queue<Runnable> timers = new ArrayDeque<>();
+
+  /** Keeps every flushed message queued, as a socket with a full send buffer does. */
+  private final EmbeddedChannel channel =
+      new EmbeddedChannel() {
+        @Override
+        protected void doWrite(ChannelOutboundBuffer output) {}
+      };
+
+  @Test
+  void keepsAnOrdinaryResponseUntilItsTransferStalls() {
+    first.reserve(3 * MIB);
+    startTransfer();
+
+    runFor(1_000, /* isSending= */ true);
+    assertThatThrownBy(() -> second.reserve(3 * MIB)).isInstanceOf(MemoryLimitException.class);
+    assertThat(evictions).isEmpty();
+
+    runFor(200, /* isSending= */ false);
+    assertThatThrownBy(() -> second.reserve(3 * MIB)).isInstanceOf(MemoryLimitException.class);
+    assertThat(evictions).hasSize(1);
+  }
+
+  @Test
+  void keepsALargeBatchUntilItsTransferStalls() {
+    ConnectionMemory.Reservation sent = allocateLargeBatch(first, 8 * MIB);
+    assertThat(clusterPool.getUsedBytes()).isZero();
+    startTransfer();
+
+    runFor(10_000, /* isSending= */ true);
+    runFor(1_000, /* isSending= */ false);
+    assertThatThrownBy(() -> allocateLargeBatch(second, 5 * MIB))
+        .isInstanceOf(MemoryLimitException.class);
+    assertThat(evictions).isEmpty();
+
+    runFor(5_000, /* isSending= */ false);
+    assertThatThrownBy(() -> allocateLargeBatch(second, 5 * MIB))
+        .isInstanceOf(MemoryLimitException.class);
+    assertThat(evictions).hasSize(1);
+
+    first.close();
+    sent.releaseBuffers();
+    allocateLargeBatch(second, 5 * MIB).releaseBuffers();
+    assertThat(largePool.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void endsTheSamplingWithTheTransfer() {
+    startTransfer();
+    channel.unsafe().outboundBuffer().remove();
+
+    timers.remove().run();
+
+    assertThat(timers).isEmpty();
+  }
+
+  private static ConnectionMemory.Reservation allocateLargeBatch(
+      ConnectionMemory memory, int sizeBytes) {
+    ConnectionMemory.Reservation reservation = memory.openReservation(0, false);
+    reservation.allocateLargeBatchBuffer(sizeBytes);
+    return reservation;
+  }
+
+  private void startTransfer() {
+    var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[MIB]), channel.voidPromise());
+    new SendProgress(channel, first, (task, _) -> timers.add(task)).startSampling();
+  }
+
+  private void runFor(int durationMs, boolean isSending) {
+    for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += STEP_MS) {
+      nowNanos += MILLISECONDS.toNanos(STEP_MS);
+      if (isSending) {
+        channel.unsafe().outboundBuffer().progress(1);
+      }
+      timers.remove().run();
+    }
+  }
+}
