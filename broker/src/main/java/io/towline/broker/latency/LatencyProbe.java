@@ -35,12 +35,20 @@ public final class LatencyProbe {
     }
   }
 
-  /** Starts to time a follower that has not fetched in this leader epoch. */
-  public void awaitFirstFetch(long nowMs) {
+  /**
+   * Starts to time the last record below {@code logEndOffset} from {@code sinceMs}, unless an
+   * earlier one is still awaited. No append has started this wait, so it gives no round trip.
+   */
+  public void awaitLogEnd(long logEndOffset, long sinceMs) {
     if (!isWaiting()) {
-      recordAppend(0, nowMs);
+      recordAppend(logEndOffset - 1, sinceMs);
       isAwaitingRecord = false;
     }
+  }
+
+  /** Starts to time a follower that has not fetched in this leader epoch. */
+  public void awaitFirstFetch(long nowMs) {
+    awaitLogEnd(1, nowMs);
   }
 
   /** Notes that the replica has every record before {@code endOffset} on disk. */

@@ -8,7 +8,11 @@ import java.util.function.Consumer;
 /** Callbacks that wait, in order of offset, until a watermark reaches their offset. */
 final class OffsetWaiters {
   private record Waiter(
-      long offset, long deadlineMs, Executor executor, Consumer<ErrorCode> callback) {
+      long offset,
+      long deadlineMs,
+      boolean isRedirectable,
+      Executor executor,
+      Consumer<ErrorCode> callback) {
     void complete(ErrorCode error) {
       // The callback may take another replica's lock, so it never runs under this replica's.
       executor.execute(() -> callback.accept(error));
@@ -17,9 +21,18 @@ final class OffsetWaiters {
 
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>(0);
 
-  /** Adds a waiter whose {@code offset} is not below that of any other. */
-  void add(long offset, long deadlineMs, Executor executor, Consumer<ErrorCode> callback) {
-    waiters.add(new Waiter(offset, deadlineMs, executor, callback));
+  /**
+   * Adds a waiter whose {@code offset} is not below that of any other.
+   *
+   * @param isRedirectable whether its sender can retry at another leader
+   */
+  void add(
+      long offset,
+      long deadlineMs,
+      boolean isRedirectable,
+      Executor executor,
+      Consumer<ErrorCode> callback) {
+    waiters.add(new Waiter(offset, deadlineMs, isRedirectable, executor, callback));
   }
 
   /** Returns whether any waiter has completed. */
@@ -35,6 +48,11 @@ final class OffsetWaiters {
     while (!waiters.isEmpty()) {
       waiters.removeFirst().complete(error);
     }
+  }
+
+  void failRedirectable(ErrorCode error) {
+    waiters.stream().filter(Waiter::isRedirectable).forEach(waiter -> waiter.complete(error));
+    waiters.removeIf(Waiter::isRedirectable);
   }
 
   /** Fails the waiters that have timed out, and returns the earliest deadline that remains. */

@@ -21,13 +21,19 @@ public final class ReplicaWaiters {
   public void addAppend(AppendRequest request, long endOffset, Scheduler scheduler, long nowMs) {
     OffsetWaiters waiters = request.waitsForReplicas() ? commitWaiters : durabilityWaiters;
     long deadlineMs = nowMs + request.timeoutMs();
-    waiters.add(endOffset, deadlineMs, request.executor(), request.callback());
+    waiters.add(
+        endOffset,
+        deadlineMs,
+        request.expectedLeaderEpoch() == PartitionReplica.ANY_EPOCH,
+        request.executor(),
+        request.callback());
     timer.arm(scheduler, deadlineMs);
   }
 
   /** Runs {@code retry} once {@code endOffset} is durable, or at {@link #failAll}. */
   void addFetchRetry(long endOffset, Executor executor, Runnable retry) {
-    durabilityWaiters.add(endOffset, Long.MAX_VALUE, executor, _ -> retry.run());
+    durabilityWaiters.add(
+        endOffset, Long.MAX_VALUE, /* isRedirectable= */ false, executor, _ -> retry.run());
   }
 
   /** Returns whether any request has completed. */
@@ -37,6 +43,12 @@ public final class ReplicaWaiters {
 
   public void completeCommitted(long committedOffset) {
     commitWaiters.completeUpTo(committedOffset);
+  }
+
+  /** Makes the senders of the appends with {@code waitsForReplicas} look for another leader. */
+  public void redirectAppends(boolean waitsForReplicas) {
+    (waitsForReplicas ? commitWaiters : durabilityWaiters)
+        .failRedirectable(ErrorCode.NOT_LEADER_OR_FOLLOWER);
   }
 
   void failAll(ErrorCode error) {

@@ -1,7 +1,6 @@
 package io.towline.simulator.dataplane;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.ErrorCode;
 import java.io.IOException;
@@ -30,7 +29,7 @@ class IsolatedBrokerTest {
     assertThat(cluster.awaitError(write)).isEqualTo(ErrorCode.NONE);
   }
 
-  // Expected to fail: journal/bugs/replication/R-062-isolated-leader-names-itself.md
+  // journal/bugs/replication/R-062-isolated-leader-names-itself.md
   @Test
   void redirectsAProducerWhoseRequestPrecededTheIsolation() {
     ScriptedBroker leader = cluster.getBroker(1);
@@ -40,12 +39,8 @@ class IsolatedBrokerTest {
     leader.getPlane().getReplicas().getBroker().getLease().invalidate();
     cluster.runFor(4_000);
     assertThat(leader.getReplica(0).getLeadership().isIsolatedLeader()).isTrue();
-    cluster.runFor(ScriptedCluster.PRODUCE_TIMEOUT_MS);
-    ErrorCode error = cluster.awaitError(waiting);
-    assertThat(error).isIn(ErrorCode.NOT_LEADER_OR_FOLLOWER, ErrorCode.REQUEST_TIMED_OUT);
-
-    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER))
-        .isInstanceOf(AssertionError.class);
+    assertThat(waiting).isDone();
+    assertThat(cluster.awaitError(waiting)).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.towline.simulator.dataplane;
 
-import static io.towline.simulator.dataplane.Batches.createBatch;
 import static io.towline.simulator.dataplane.FullDiskTest.getStore;
 import static io.towline.simulator.dataplane.FullDiskTest.limitCapacity;
 import static io.towline.simulator.dataplane.FullDiskTest.writeForeignFile;
@@ -8,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.towline.protocol.ErrorCode;
 import io.towline.storage.recovery.StartUpSpace;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,38 +14,14 @@ import org.junit.jupiter.api.Test;
 
 /** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
 class KnownOutageBugsTest {
-  /** Longer than the stall timeout, and much shorter than {@link ScriptedCluster#MAX_LAG_MS}. */
-  private static final int STALL_MS = 1_000;
 
   private static final String VALUE = "v".repeat(20_000);
 
   private final ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);
-  private final ScriptedBroker leader = cluster.getBroker(1);
+
   private final ScriptedBroker follower = cluster.getBroker(3);
 
   KnownOutageBugsTest() throws IOException {}
-
-  // journal/bugs/replication/R-649-stalled-follower-is-not-timed.md
-  @Test
-  void removesAFollowerThatStallsBetweenTwoPendingBatches() throws IOException {
-    cluster.writeAndCommit("a");
-    follower.isDiskStalled = true;
-    var first = leader.produce(-1, createBatch("b"));
-    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
-    assertThat(follower.readLog()).containsExactly("a", "b");
-    var second = leader.produce(-1, createBatch("c"));
-    getStore(follower).commit();
-
-    cluster.runFor(STALL_MS);
-    assertThat(first).isDone();
-    boolean isAcknowledged = second.isDone();
-    cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
-    assertThat(cluster.awaitError(second)).isEqualTo(ErrorCode.NONE);
-    assertThat(cluster.getPartition().isr()).containsExactly(1, 2);
-
-    assertThatThrownBy(() -> assertThat(isAcknowledged).isTrue())
-        .isInstanceOf(AssertionError.class);
-  }
 
   // journal/bugs/storage/D-650-no-start-on-full-volume.md
   @Test

@@ -83,6 +83,11 @@ final class FollowerProgress {
     }
   }
 
+  /** Returns the time of a member's last fetch, or of its entry into the ISR if that is later. */
+  long getLastProgressMs() {
+    return Math.max(lastFetchMs, caughtUpMs);
+  }
+
   boolean hasCaughtUpRecently(long nowMs) {
     return nowMs - caughtUpMs <= JOIN_WINDOW_MS;
   }

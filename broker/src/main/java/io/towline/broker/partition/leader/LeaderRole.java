@@ -78,6 +78,11 @@ public final class LeaderRole {
     effects.sendProposal(leadership.proposeHandover());
     replica.notifyWatchers(ReplicaWatcher.Change.STATE);
     advanceHighWatermark();
+    if (getLog().getHighWatermark() < getLog().getEndOffset()
+        && leadership.getIsrSize() > replica.getMinIsrSize()) {
+      // No append may follow the records that this leader has inherited.
+      effects.scheduleLatencyCheck();
+    }
   }
 
   public LeaderView getView() {
@@ -256,6 +261,7 @@ public final class LeaderRole {
   /** Proposes to remove slow followers. */
   public void checkFollowerLatency() {
     long nowMs = broker.getScheduler().getNowMs();
+    leadership.timePendingRecords(getLog().getEndOffset(), getLog().getDurableEndOffset());
     leadership.checkLocalDisk(nowMs);
     effects.sendProposal(leadership.proposeExclusion(replica.getMinIsrSize(), nowMs));
     advanceHighWatermark();
@@ -302,6 +308,15 @@ public final class LeaderRole {
     if (leadership.isUnconfirmed == isConfirmed) {
       leadership.isUnconfirmed = !isConfirmed;
       replica.notifyWatchers(ReplicaWatcher.Change.STATE);
+    }
+    redirectIfIsolated(/* waitsForReplicas= */ true);
+    redirectIfIsolated(/* waitsForReplicas= */ false);
+  }
+
+  /** A waiting append gets the error that a new one would, in place of its timeout. */
+  private void redirectIfIsolated(boolean waitsForReplicas) {
+    if (isIsolated(waitsForReplicas)) {
+      waiters.redirectAppends(waitsForReplicas);
     }
   }
 

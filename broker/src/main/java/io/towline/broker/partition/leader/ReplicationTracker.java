@@ -135,6 +135,10 @@ public final class ReplicationTracker {
     slowFollowers.recordDurableOffset(durableEndOffset, broker.getScheduler().getNowMs());
   }
 
+  void timePendingRecords(long endOffset, long durableEndOffset) {
+    slowFollowers.timePendingRecords(endOffset, durableEndOffset);
+  }
+
   void checkLocalDisk(long nowMs) {
     slowFollowers.checkLocalDisk(nowMs);
   }

@@ -30,11 +30,15 @@ final class SlowFollowerPolicy {
   private final IsrState isr;
   private final LatencyProbe localProbe;
 
+  /** When the leader's own durable offset was last reported, or else the election's time. */
+  private long localProgressMs;
+
   SlowFollowerPolicy(LocalBroker broker, Followers followers, IsrState isr) {
     this.broker = broker;
     this.followers = followers;
     this.isr = isr;
     localProbe = broker.getLatencies().createProbe(broker.getId());
+    localProgressMs = broker.getScheduler().getNowMs();
   }
 
   void recordAppend(long previousEndOffset, long nowMs) {
@@ -48,6 +52,24 @@ final class SlowFollowerPolicy {
 
   void recordDurableOffset(long durableEndOffset, long nowMs) {
     localProbe.recordProgress(durableEndOffset, nowMs);
+    localProgressMs = nowMs;
+  }
+
+  /**
+   * Times each member that lacks a record for which no append has started a probe: one that was
+   * appended during an earlier wait, before the member's first fetch, or by a former leader.
+   */
+  void timePendingRecords(long endOffset, long durableEndOffset) {
+    for (FollowerProgress follower : followers.getAll()) {
+      if (follower.endOffset != FollowerProgress.UNKNOWN
+          && follower.endOffset < endOffset
+          && isr.contains(follower.brokerId)) {
+        follower.probe.awaitLogEnd(endOffset, follower.getLastProgressMs());
+      }
+    }
+    if (durableEndOffset < endOffset) {
+      localProbe.awaitLogEnd(endOffset, localProgressMs);
+    }
   }
 
   /** Compares the wait for this broker's own sync with that for the fastest follower. */
