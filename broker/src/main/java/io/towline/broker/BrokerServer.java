@@ -55,9 +55,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +66,6 @@ public final class BrokerServer implements Closeable {
   private static final int REDIRECTION_PERIOD_MS = 200;
 
   private static final int LOADER_THREAD_COUNT = 2;
-  private static final int DISK_THREAD_COUNT = 4;
 
   private final LogDirectories directories;
   private final ControllerChannel dataPlaneChannel;
@@ -81,8 +77,8 @@ public final class BrokerServer implements Closeable {
   private final ClientQuotas quotas;
   private final ActivityMeter activityMeter;
   private final @Nullable RemoteStore remoteStore;
-  private final ExecutorService diskExecutor = createDiskExecutor("disk-read-");
-  private final ExecutorService clientDiskExecutor = createDiskExecutor("client-disk-read-");
+  private final DiskThreads diskExecutor = new DiskThreads("disk-read-");
+  private final DiskThreads clientDiskExecutor = new DiskThreads("client-disk-read-");
 
   /** Reads coordinators' partitions after an election. Its queue holds about one task for each. */
   private final ExecutorService loaderThreads =
@@ -254,21 +250,6 @@ public final class BrokerServer implements Closeable {
     }
   }
 
-  /**
-   * The queue is bounded by the connections, each of which has one read in progress at most. Tasks
-   * that arrive after the shutdown are dropped.
-   */
-  private static ExecutorService createDiskExecutor(String namePrefix) {
-    return new ThreadPoolExecutor(
-        DISK_THREAD_COUNT,
-        DISK_THREAD_COUNT,
-        0,
-        TimeUnit.SECONDS,
-        new LinkedBlockingQueue<>(),
-        Thread.ofPlatform().daemon().name(namePrefix, 0).factory(),
-        new ThreadPoolExecutor.DiscardPolicy());
-  }
-
   private record Host(
       Config config, Network network, Server server, Optional<RemoteStore> remoteStore)
       implements BrokerEnvironment.Host {
@@ -294,7 +275,7 @@ public final class BrokerServer implements Closeable {
           new TieredEnvironment(
               store,
               new EventLoopScheduler(network.createEventLoops("tiered", 1).next()),
-              createDiskExecutor("tiered-scan-"),
+              DiskThreads.createPool("tiered-scan-"),
               LocalDisk.INSTANCE));
     }
 

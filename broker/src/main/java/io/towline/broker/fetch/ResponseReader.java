@@ -2,6 +2,7 @@ package io.towline.broker.fetch;
 
 import static java.util.Objects.requireNonNull;
 
+import io.towline.broker.partition.DiskExecutor;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.ReadBounds;
 import io.towline.broker.partition.RemoteLogs;
@@ -23,11 +24,11 @@ import io.towline.storage.log.BatchCursor;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.TransactionOutcomes;
 import io.towline.storage.log.VerifiedRead;
+import io.towline.storage.store.LogStore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,14 +55,14 @@ public final class ResponseReader {
   private static final int MEMORY_RETRY_DELAY_MS = 10;
 
   private final Replicas replicas;
-  private final Executor followerDiskExecutor;
-  private final Executor consumerDiskExecutor;
+  private final DiskExecutor followerDiskExecutor;
+  private final DiskExecutor consumerDiskExecutor;
   private final int maxResponseBytes;
 
   public ResponseReader(
       Replicas replicas,
-      Executor followerDiskExecutor,
-      Executor consumerDiskExecutor,
+      DiskExecutor followerDiskExecutor,
+      DiskExecutor consumerDiskExecutor,
       int maxResponseBytes) {
     this.replicas = replicas;
     this.followerDiskExecutor = followerDiskExecutor;
@@ -89,7 +90,7 @@ public final class ResponseReader {
   }
 
   void respond(int sessionId, List<ReadPlan> plans, FetchRequest request, FetchOrigin fetcher) {
-    new Assembly(sessionId, plans, request, fetcher).run(false);
+    new Assembly(sessionId, plans, request, fetcher).run(null);
   }
 
   /** One response in progress. */
@@ -137,7 +138,10 @@ public final class ResponseReader {
       remainingBytes = Math.min(requestMaxBytes, maxResponseBytes);
     }
 
-    void run(boolean mayBlock) {
+    /**
+     * {@code threadStore} is the directory on whose disk thread it runs, or null on an event loop.
+     */
+    void run(@Nullable LogStore threadStore) {
       int allowanceBytes = fetcher.memory().getResponseAllowanceBytes();
       remainingBytes = Math.clamp(remainingBytes, 0, allowanceBytes);
       // This withholds even the first batch, which is otherwise exempt from remainingBytes.
@@ -150,6 +154,8 @@ public final class ResponseReader {
           addRestart(plan);
           continue;
         }
+        LogStore store = plan.replica() == null ? null : plan.replica().getStore();
+        boolean mayBlock = threadStore != null && threadStore.equals(store);
         // Only a disk thread opens a file. It may already run when the event loop leaves this
         // block.
         try (Closeable _ = mayBlock ? this::closeFileRead : null) {
@@ -165,7 +171,8 @@ public final class ResponseReader {
           Records records = mustVerify && !mayBlock ? null : readRecords(plan, mayBlock);
           if (records == null) {
             (isConsumer || isCatchUp ? consumerDiskExecutor : followerDiskExecutor)
-                .execute(() -> run(true));
+                .getExecutor(requireNonNull(store))
+                .execute(() -> run(store));
             return;
           }
           if (divergence.requiresNewCopy(plan, records)) {

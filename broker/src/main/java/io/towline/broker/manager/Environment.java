@@ -1,10 +1,10 @@
 package io.towline.broker.manager;
 
+import io.towline.broker.partition.DiskExecutor;
 import io.towline.broker.replication.Peers;
 import io.towline.config.concurrent.Scheduler;
 import io.towline.config.resource.ResourceBudget;
 import io.towline.node.ControllerChannel;
-import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
@@ -20,8 +20,8 @@ import java.util.random.RandomGenerator;
  */
 public record Environment(
     Scheduler scheduler,
-    Executor diskExecutor,
-    Executor clientDiskExecutor,
+    DiskExecutor diskExecutor,
+    DiskExecutor clientDiskExecutor,
     Peers peers,
     Peers catchUpPeers,
     ControllerChannel controller,

@@ -16,9 +16,9 @@ import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.extension.IncarnationIds;
+import io.towline.storage.store.LogStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class LocalBroker {
   private final int id;
   private final Scheduler scheduler;
-  private final Executor diskExecutor;
+  private final DiskExecutor diskExecutor;
   private final long maxLagMs;
   private final long maxBatchBytes;
   private final FollowerReads followerReads;
@@ -45,7 +45,7 @@ public final class LocalBroker {
   private volatile long epoch = -1;
   private volatile boolean isStopping;
   private volatile boolean isHandingOver;
-  private volatile long electionsEndMs = Long.MIN_VALUE;
+  private volatile @Nullable ExpectedElections expectedElections;
   private volatile long maxTransactionBytes = Long.MAX_VALUE;
   private volatile MetadataImage image = MetadataImage.EMPTY;
 
@@ -53,7 +53,7 @@ public final class LocalBroker {
   public LocalBroker(
       int id,
       Scheduler scheduler,
-      Executor diskExecutor,
+      DiskExecutor diskExecutor,
       long maxLagMs,
       long minStallMs,
       long maxBatchBytes,
@@ -227,7 +227,7 @@ public final class LocalBroker {
     return deferredBatches;
   }
 
-  public Executor getDiskExecutor() {
+  public DiskExecutor getDiskExecutor() {
     return diskExecutor;
   }
 
@@ -251,13 +251,17 @@ public final class LocalBroker {
   }
 
   /** Notes that the controller may replace this broker as a leader, although it has a lease. */
-  public void expectElectionsUntil(long endMs) {
-    electionsEndMs = endMs;
+  public void expectElections(ExpectedElections elections) {
+    expectedElections = elections;
   }
 
-  public boolean expectsElections() {
+  /** Whether that applies to the replica of {@code partitionId}, which is in {@code store}. */
+  public boolean expectsElection(PartitionId partitionId, LogStore store) {
+    ExpectedElections elections = expectedElections;
     return isHandingOver
-        || (electionsEndMs != Long.MIN_VALUE && scheduler.getNowMs() < electionsEndMs);
+        || (elections != null
+            && scheduler.getNowMs() < elections.endMs()
+            && elections.includesReplica(image, id, partitionId, store));
   }
 
   /** Sets whether the metadata that the replicas have applied asks this broker to hand over. */

@@ -47,6 +47,7 @@ final class ReadLease {
     if (recoveredEpoch.isLeader()) {
       lastEpoch = recoveredEpoch.epoch();
       lastLeaderId = broker.getId();
+      lacksFirstFetch = recoveredEpoch.lacksFirstFetch();
     }
   }
 
@@ -92,6 +93,10 @@ final class ReadLease {
         && ((minIsrSize > 1 && replicaIds.length > 2) || mayBeRequiredVoter(missingIds[0]))) {
       recordConfirmation(startMs);
     }
+  }
+
+  boolean lacksFirstFetch() {
+    return lacksFirstFetch;
   }
 
   void recordFirstFetch() {

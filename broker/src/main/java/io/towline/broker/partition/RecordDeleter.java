@@ -57,6 +57,7 @@ final class RecordDeleter {
     completion = future;
     broker
         .getDiskExecutor()
+        .getExecutor(replica.getStore())
         .execute(() -> {
           BatchChecksummer.addChecksums(replica, deletion.offset);
           finishDeletion(deletion);

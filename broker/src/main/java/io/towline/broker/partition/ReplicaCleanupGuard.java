@@ -88,7 +88,7 @@ public final class ReplicaCleanupGuard implements CleanupGuard {
                 .getConfirmer()
                 .confirm(
                     Set.of(replica),
-                    broker.getDiskExecutor(),
+                    broker.getDiskExecutor().getExecutor(replica.getStore()),
                     confirmed -> deleteRecords(replica, confirmed, policy, startOffset));
           }
         });

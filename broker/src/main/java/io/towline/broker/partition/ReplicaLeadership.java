@@ -46,6 +46,11 @@ public final class ReplicaLeadership implements LeaderEffects {
   }
 
   @Override
+  public boolean lacksFirstFetch() {
+    return readLease.lacksFirstFetch();
+  }
+
+  @Override
   public void recordFirstFetch() {
     readLease.recordFirstFetch();
   }

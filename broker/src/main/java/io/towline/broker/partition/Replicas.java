@@ -119,6 +119,13 @@ public final class Replicas {
         .anyMatch(replica -> replica.getLeadership().isReplicatingBacklog());
   }
 
+  /** The same, among the partitions for which this broker expects an election. */
+  public boolean hasBacklogBeforeElection() {
+    return replicas.values().stream()
+        .filter(replica -> broker.expectsElection(replica.getId(), replica.getStore()))
+        .anyMatch(replica -> replica.getLeadership().isReplicatingBacklog());
+  }
+
   public LocalBroker getBroker() {
     return broker;
   }

@@ -29,6 +29,7 @@ import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.data.ProduceResponse;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.storage.space.SpaceUse;
+import io.towline.storage.store.LogStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -159,7 +160,7 @@ public final class ProduceHandler {
         ApiException failure = append.validationFailure;
         if (failure != null && failure.error() == ErrorCode.REQUEST_TIMED_OUT) {
           append.validationFailure = null;
-          refuseAll(failure.error(), String.valueOf(failure.getMessage()));
+          refuseFinally(String.valueOf(failure.getMessage()));
         }
       }
     }
@@ -168,25 +169,43 @@ public final class ProduceHandler {
       for (Append append : appends) {
         if (append.target != null
             && append.validBatch != null
+            && append.validationFailure == null
             && !append.target.getStore().getSpace().allowsWrite(SpaceUse.PRODUCE)
             && append.target.isLeader()) {
           // Every client retries this error, and none refreshes its metadata for it.
-          refuseAll(
+          refuseDirectory(
+              append.target.getStore(),
               ErrorCode.NOT_ENOUGH_REPLICAS,
               "The batch was not appended: the broker's disk is full");
-          return;
+        }
+      }
+    }
+
+    /** Refuses the batches for {@code store}. One that has another leader is redirected instead. */
+    private void refuseDirectory(LogStore store, ErrorCode retriableError, String message) {
+      if (producer.client().losesRecordsInRetries()) {
+        refuseFinally(message);
+        return;
+      }
+      var refusal = new ApiException(retriableError, message);
+      for (Append append : appends) {
+        if (append.validationFailure == null
+            && append.target != null
+            && append.target.getStore().equals(store)) {
+          append.validationFailure =
+              append.target.isLeader()
+                  ? refusal
+                  : new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
         }
       }
     }
 
     /**
-     * Refuses the request for lack of a resource. After an error, kafkajs reuses the sequences of
+     * Refuses kafkajs's request for lack of a resource. After an error, it reuses the sequences of
      * all its batches, and its retry can lose records, so it gets a final error for all.
      */
-    private void refuseAll(ErrorCode retriableError, String message) {
-      ErrorCode error =
-          producer.client().losesRecordsInRetries() ? ErrorCode.POLICY_VIOLATION : retriableError;
-      var refusal = new ApiException(error, message);
+    private void refuseFinally(String message) {
+      var refusal = new ApiException(ErrorCode.POLICY_VIOLATION, message);
       appends.stream()
           .filter(append -> append.validationFailure == null)
           .forEach(append -> append.validationFailure = refusal);
@@ -207,10 +226,10 @@ public final class ProduceHandler {
           producer.backpressure().run();
         }
         if (decision == DiskBacklogs.Decision.REFUSE) {
-          refuseAll(
+          refuseDirectory(
+              append.target.getStore(),
               ErrorCode.REQUEST_TIMED_OUT,
               "The batch was not appended: the broker's disk is overloaded");
-          return;
         }
       }
     }
@@ -313,6 +332,7 @@ public final class ProduceHandler {
         replicas
             .getBroker()
             .getDiskExecutor()
+            .getExecutor(replica.getStore())
             .execute(() -> {
               try {
                 comparison =

@@ -165,7 +165,8 @@ final class ReadAheadBuffer {
         isRemote
             ? startRemoteRead(read)
             : CompletableFuture.supplyAsync(
-                () -> readChunk(read, /* mayBlock= */ true), context.diskExecutor),
+                () -> readChunk(read, /* mayBlock= */ true),
+                context.diskExecutor.getExecutor(replica.getStore())),
         (loaded, failure) -> context.scheduler.execute(() -> completeRead(read, loaded, failure)));
     return State.READING;
   }

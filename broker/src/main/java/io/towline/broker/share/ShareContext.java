@@ -1,5 +1,6 @@
 package io.towline.broker.share;
 
+import io.towline.broker.partition.DiskExecutor;
 import io.towline.broker.partition.Replicas;
 import io.towline.broker.sharestate.ShareStateAccess;
 import io.towline.config.Config;
@@ -9,12 +10,11 @@ import io.towline.config.resource.MemoryPool;
 import io.towline.config.resource.ResourceBudget;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.config.EffectiveConfigs;
-import java.util.concurrent.Executor;
 
 /** What all share partitions and sessions of a broker use. Confined to {@code scheduler}. */
 final class ShareContext {
   final Scheduler scheduler;
-  final Executor diskExecutor;
+  final DiskExecutor diskExecutor;
   final Replicas replicas;
   final ShareStateAccess states;
   final MemoryPool pool;
@@ -26,7 +26,7 @@ final class ShareContext {
   ShareContext(
       Config config,
       Scheduler scheduler,
-      Executor diskExecutor,
+      DiskExecutor diskExecutor,
       Replicas replicas,
       ShareStateAccess states,
       ResourceBudget resources) {

@@ -3,6 +3,7 @@ package io.towline.broker.share;
 import io.netty.util.AttributeKey;
 import io.towline.broker.manager.DataPlane;
 import io.towline.broker.manager.ReplicaSettings;
+import io.towline.broker.partition.DiskExecutor;
 import io.towline.broker.sharestate.ShareRequests;
 import io.towline.broker.sharestate.ShareStateAccess;
 import io.towline.config.Config;
@@ -29,7 +30,6 @@ import io.towline.protocol.message.topic.CreateTopicsRequest;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +49,7 @@ final class ShareFetchHandlers {
   ShareFetchHandlers(
       Config config,
       Scheduler scheduler,
-      Executor diskExecutor,
+      DiskExecutor diskExecutor,
       DataPlane plane,
       ShareStateAccess states,
       ResourceBudget resources,

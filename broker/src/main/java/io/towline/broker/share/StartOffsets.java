@@ -35,7 +35,9 @@ final class StartOffsets {
     return Objects.requireNonNullElse(
             RemoteLookup.start(replica, timestamp, context.replicas.getBroker().findRemoteLogs()),
             completedFuture(RemoteLookup.NONE))
-        .thenApplyAsync(remote -> searchLog(replica, remote, timestamp), context.diskExecutor);
+        .thenApplyAsync(
+            remote -> searchLog(replica, remote, timestamp),
+            context.diskExecutor.getExecutor(replica.getStore()));
   }
 
   private static long searchLog(PartitionReplica replica, RemoteLookup remote, long timestamp) {

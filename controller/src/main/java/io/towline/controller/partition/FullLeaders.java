@@ -8,7 +8,6 @@ import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionEntry;
-import io.towline.protocol.Uuid;
 import io.towline.protocol.extension.FullDirectories;
 import io.towline.protocol.message.cluster.BrokerHeartbeatRequest;
 import java.util.Comparator;
@@ -64,9 +63,7 @@ public final class FullLeaders {
     if (report == null || broker == null || !partition.hasReplica(brokerId)) {
       return false;
     }
-    Uuid directoryId = partition.getDirectory(brokerId);
-    return report.directories.directoryIds().contains(directoryId)
-        || !broker.logDirs().contains(directoryId);
+    return report.directories.includesDirectory(partition.getDirectory(brokerId), broker.logDirs());
   }
 
   /** Scans the full brokers that have waited longest. */

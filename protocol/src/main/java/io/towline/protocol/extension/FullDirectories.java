@@ -47,4 +47,10 @@ public record FullDirectories(Set<Uuid> directoryIds) {
   private static Uuid computeComplement(Uuid id) {
     return new Uuid(~id.high(), ~id.low());
   }
+
+  /** A replica's directory that its broker has not registered counts as full if any is. */
+  public boolean includesDirectory(Uuid directoryId, List<Uuid> registeredIds) {
+    return directoryIds.contains(directoryId)
+        || (!isEmpty() && !registeredIds.contains(directoryId));
+  }
 }

@@ -7,13 +7,34 @@ package io.towline.protocol.extension;
  *
  * @param isLeader whether the replica led {@code epoch}, and so has every record that was committed
  *     before it
+ * @param lacksFirstFetch whether no follower has fetched from this leader since another broker may
+ *     have led. It is stored, but not sent
  */
-public record MatchedEpoch(int epoch, boolean isLeader) {
+public record MatchedEpoch(int epoch, boolean isLeader, boolean lacksFirstFetch) {
   /** The value of a replica that may have counted toward a commit of any epoch. */
   public static final MatchedEpoch UNKNOWN = new MatchedEpoch(-1, false);
 
   /** Stock and release 0.4.0 send no {@code lastStableOffset} below -1. */
   private static final long MAX_ENCODED_VALUE = -2;
+
+  /**
+   * What {@code lacksFirstFetch} subtracts from the stored value. It exceeds every epoch's code.
+   */
+  private static final long FIRST_FETCH_FLAG = 1L << 33;
+
+  public MatchedEpoch(int epoch, boolean isLeader) {
+    this(epoch, isLeader, /* lacksFirstFetch= */ false);
+  }
+
+  public static MatchedEpoch decodeStoredValue(long value) {
+    boolean hasFlag = value < -FIRST_FETCH_FLAG;
+    MatchedEpoch decoded = decodeValue(hasFlag ? value + FIRST_FETCH_FLAG : value);
+    return new MatchedEpoch(decoded.epoch, decoded.isLeader, hasFlag && decoded.isLeader);
+  }
+
+  public long encodeStoredValue() {
+    return encodeValue() - (lacksFirstFetch ? FIRST_FETCH_FLAG : 0);
+  }
 
   /** Returns {@link #UNKNOWN} if {@code value} is an offset or -1. */
   public static MatchedEpoch decodeValue(long value) {
@@ -23,7 +44,7 @@ public record MatchedEpoch(int epoch, boolean isLeader) {
         : new MatchedEpoch((int) (code / 2), code % 2 == 1);
   }
 
-  /** Returns the stored value, which is also the {@code lastStableOffset} for a log comparison. */
+  /** Returns the {@code lastStableOffset} for a log comparison. */
   public long encodeValue() {
     return isKnown() ? MAX_ENCODED_VALUE - 2L * epoch - (isLeader ? 1 : 0) : -1;
   }

@@ -283,8 +283,8 @@ final class SimulatedBroker implements MetadataListener, Peers {
                 directories,
                 new Environment(
                     thread,
-                    thread,
-                    thread,
+                    thread::execute,
+                    thread::execute,
                     this,
                     this,
                     createChannel("data-plane"),

@@ -6,6 +6,7 @@ import io.towline.broker.fetch.ConsumerConfirmations;
 import io.towline.broker.fetch.FetchHandler;
 import io.towline.broker.fetch.FetchOrigin;
 import io.towline.broker.fetch.ResponseReader;
+import io.towline.broker.partition.DiskExecutor;
 import io.towline.config.resource.MemoryPool;
 import io.towline.network.RequestMemory;
 import io.towline.protocol.message.fetch.FetchResponse;
@@ -13,7 +14,6 @@ import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
 
 class DiskReadHandoffTest {
@@ -30,7 +30,7 @@ class DiskReadHandoffTest {
     var fileOpened = new CompletableFuture<Void>();
     var loopReturned = new CompletableFuture<Void>();
     var response = new CompletableFuture<FetchResponse>();
-    Executor diskExecutor =
+    DiskExecutor diskExecutor =
         task -> {
           var read = CompletableFuture.runAsync(task, Thread::startVirtualThread);
           var _ =

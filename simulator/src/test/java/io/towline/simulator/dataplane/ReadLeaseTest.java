@@ -172,20 +172,23 @@ class ReadLeaseTest {
     assertThat(runUntilDone(deleteFirstRecord())).isEqualTo(expectedError);
   }
 
-  /** Expected to fail: journal/bugs/replication/R-580-one-failure-stops-reads.md. */
-  @Test
-  void formerLeaderWithAFollowerServesNoDeletedRecordAfterItsSuccessorRestarts()
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void restartedSoleSuccessorCompletesNoDeletionThatItsFormerLeaderWouldServe(boolean losesPower)
       throws IOException {
     deposeLeaderWithAFollower();
     cluster.setTopicConfig("min.insync.replicas", "1");
-    cluster.getBroker(2).shutDown();
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    if (losesPower) {
+      cluster.getBroker(2).losePower();
+    } else {
+      cluster.getBroker(2).shutDown();
+    }
     restartSecondBrokerAsSoleLeader();
-    assertThat(runUntilDone(deleteFirstRecord())).isEqualTo(ErrorCode.NONE);
+
+    assertThat(runUntilDone(deleteFirstRecord())).isEqualTo(ErrorCode.REQUEST_TIMED_OUT);
     cluster.controller.isUnreachable = true;
-
-    short errorCode = fetchFromFormerLeader().errorCode();
-
-    assertThatThrownBy(() -> assertThat(errorCode).isNotZero()).isInstanceOf(AssertionError.class);
+    assertThat(fetchFromFormerLeader().errorCode()).isZero();
   }
 
   /** Exactly one of the two waits: the former leader for its lease, or the successor's deletion. */

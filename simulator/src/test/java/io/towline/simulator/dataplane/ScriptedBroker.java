@@ -197,7 +197,7 @@ final class ScriptedBroker {
             new Environment(
                 scheduler,
                 this::executeDiskTask,
-                scheduler,
+                scheduler::execute,
                 new DirectPeers(() -> isIsolated),
                 new DirectPeers(() -> isIsolated || isCatchUpIsolated),
                 cluster.controller,

@@ -23,7 +23,7 @@ public final class MatchedEpochState {
     return value;
   }
 
-  /** Whether every saved value survives a power loss. */
+  /** Whether every saved epoch survives a power loss. */
   public boolean isDurable() {
     return pendingWriteCount == 0;
   }
@@ -37,12 +37,14 @@ public final class MatchedEpochState {
       return;
     }
     synchronized (log) {
+      // No commit waits for the end of lacksFirstFetch, since an outdated flag is safe.
+      boolean isAwaited = newValue.encodeValue() != value.encodeValue();
       value = newValue;
-      pendingWriteCount = pendingWriteCount + 1;
-      var content = ByteBuffer.allocate(Long.BYTES).putLong(0, newValue.encodeValue());
+      pendingWriteCount = pendingWriteCount + (isAwaited ? 1 : 0);
+      var content = ByteBuffer.allocate(Long.BYTES).putLong(0, newValue.encodeStoredValue());
       log.addWalEntry(
           new WalEntry.Append(log.identity.logId(), WalEntry.MATCHED_EPOCH_VERSION, content),
-          this::completeWrite);
+          isAwaited ? this::completeWrite : () -> {});
     }
   }
 

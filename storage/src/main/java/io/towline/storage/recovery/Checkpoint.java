@@ -89,7 +89,7 @@ public record Checkpoint(
     }
     writer.writeBoolean(false);
     entries.forEach(entry -> writer.writeVarlong(entry.startStateOffset()));
-    entries.forEach(entry -> writer.writeVarlong(entry.matchedEpoch().encodeValue()));
+    entries.forEach(entry -> writer.writeVarlong(entry.matchedEpoch().encodeStoredValue()));
   }
 
   private static void writeEpochs(WireWriter writer, EpochCache epochs) {
@@ -151,7 +151,7 @@ public record Checkpoint(
     }
     if (reader.remaining() > 0) {
       entries.replaceAll(
-          entry -> entry.withMatchedEpoch(MatchedEpoch.decodeValue(reader.readVarlong())));
+          entry -> entry.withMatchedEpoch(MatchedEpoch.decodeStoredValue(reader.readVarlong())));
     }
     return new Checkpoint(
         brokerEpoch, previousBrokerEpoch, isClosed, walStart, entries, deletedLogs, directoryIds);

@@ -84,7 +84,7 @@ final class StoreHistory {
           findReplay(logId)
               .ifPresent(replay ->
                   replay.setMatchedEpoch(
-                      MatchedEpoch.decodeValue(content.getLong(content.position()))));
+                      MatchedEpoch.decodeStoredValue(content.getLong(content.position()))));
       case WalEntry.Append append -> {
         int sizeBytes = append.batches().remaining();
         findReplay(append.logId())

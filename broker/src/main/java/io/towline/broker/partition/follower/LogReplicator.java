@@ -352,7 +352,8 @@ public final class LogReplicator {
     }
     discarded = null;
     boolean keepsRecords = offset > log.getStartOffset();
-    if (keepsRecords && !tryTruncate(offset, broker.getDiskExecutor())) {
+    if (keepsRecords
+        && !tryTruncate(offset, broker.getDiskExecutor().getExecutor(replicaLog.getStore()))) {
       return false;
     }
     if (!keepsRecords) {
@@ -370,7 +371,7 @@ public final class LogReplicator {
     log.setHighWatermark(Math.min(log.getHighWatermark(), endOffset));
     getProducers().truncate(endOffset);
     if (replicaLog.hasUnsavedChecksums()) {
-      broker.getDiskExecutor().execute(this::saveProducerState);
+      broker.getDiskExecutor().getExecutor(replicaLog.getStore()).execute(this::saveProducerState);
     }
     LOG.info(
         "Truncated {} from offset {} to {}: the leader's epoch {} ends at {}",

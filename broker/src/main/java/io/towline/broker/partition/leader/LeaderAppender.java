@@ -83,7 +83,10 @@ final class LeaderAppender {
     AppendResult result = null;
     // The group coordinator resends no batch, and starts each at sequence 0, as stock does.
     if (!batch.isTransactional() || !replica.getTopic().equals(TopicNames.CONSUMER_OFFSETS)) {
-      producers.requireKnownSequences(batch, getLog(), broker.getDiskExecutor());
+      producers.requireKnownSequences(
+          batch,
+          getLog(),
+          broker.getDiskExecutor().getExecutor(replica.getReplicaLog().getStore()));
       RetryClassifier.Decision decision = classifyBatch(batch, request, guard);
       if (decision instanceof RetryClassifier.Reject(ErrorCode error, String message)) {
         throw new ApiException(error, message);

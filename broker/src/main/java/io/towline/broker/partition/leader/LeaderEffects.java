@@ -22,6 +22,9 @@ public interface LeaderEffects {
   /** Whether this replica may serve records as the leader of {@code epoch} without a new proof. */
   boolean hasReadLease(int epoch);
 
+  /** Whether another broker may have led since a follower last fetched from this replica. */
+  boolean lacksFirstFetch();
+
   /**
    * Notes a follower's first fetch in this epoch, until which it may have followed a predecessor.
    */

@@ -43,9 +43,10 @@ public final class LeaderRole {
   private final LeaderEffects effects;
   private final ReplicaWaiters waiters;
   private final int leaderEpoch;
-  private final MatchedEpoch matchedEpoch;
+
   private final ReplicationTracker leadership;
   private final LeaderAppender appender;
+  private MatchedEpoch matchedEpoch;
 
   public LeaderRole(
       ReplicaState replica, LocalBroker broker, ReplicaWaiters waiters, LeaderEffects effects) {
@@ -57,7 +58,7 @@ public final class LeaderRole {
     leadership = new ReplicationTracker(broker, leaderEpoch, getLog().getEndOffset());
     appender = new LeaderAppender(replica, broker, leadership, effects);
     getLog().prepareAppends(WriteMode.CACHED, 0);
-    matchedEpoch = new MatchedEpoch(leaderEpoch, /* isLeader= */ true);
+    matchedEpoch = new MatchedEpoch(leaderEpoch, /* isLeader= */ true, effects.lacksFirstFetch());
     getLog().getMatchedEpoch().saveValue(matchedEpoch);
   }
 
@@ -198,6 +199,7 @@ public final class LeaderRole {
     long nowMs = broker.getScheduler().getNowMs();
     if (follower.endOffset == FollowerProgress.UNKNOWN) {
       effects.recordFirstFetch();
+      matchedEpoch = new MatchedEpoch(leaderEpoch, /* isLeader= */ true);
     }
     follower.setBrokerEpoch(brokerEpoch);
     follower.startOffset = position.logStartOffset();
@@ -416,7 +418,10 @@ public final class LeaderRole {
         leadership.proposeBacklogMark(getLog().getHighWatermark(), replica.getMinIsrSize()));
     long offset =
         leadership.getLeaderAcknowledgeableOffset(
-            getLog().getDurableEndOffset(), getLog().getHighWatermark(), replica.getMinIsrSize());
+            getLog().getDurableEndOffset(),
+            getLog().getHighWatermark(),
+            replica.getMinIsrSize(),
+            broker.expectsElection(replica.getId(), replica.getReplicaLog().getStore()));
     if (waiters.completeDurable(offset)) {
       leadership.recordLeaderAcknowledgement(offset);
       replica.recordBacklogEnd(offset);

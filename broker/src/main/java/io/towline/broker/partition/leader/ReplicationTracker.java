@@ -155,11 +155,12 @@ public final class ReplicationTracker {
   }
 
   /** Returns the offset up to which records with {@code acks=1} may be acknowledged. */
-  long getLeaderAcknowledgeableOffset(long durableOffset, long highWatermark, int minIsrSize) {
+  long getLeaderAcknowledgeableOffset(
+      long durableOffset, long highWatermark, int minIsrSize, boolean expectsElection) {
     if (mayBeReplaced(minIsrSize)
         || broker.isStopping()
         || needsBacklogMark(minIsrSize)
-        || (broker.expectsElections() && mayHaveMinIsr(minIsrSize))) {
+        || (expectsElection && mayHaveMinIsr(minIsrSize))) {
       // A successor would discard uncommitted records.
       return Math.min(durableOffset, highWatermark);
     }
@@ -170,7 +171,7 @@ public final class ReplicationTracker {
         boolean isAwaited =
             isInIsr(follower.brokerId)
                 ? followers.isLeaderBeingRemoved()
-                    || broker.expectsElections()
+                    || expectsElection
                     || (hasBacklogMark && !broker.getLease().isValid(nowMs))
                 : isr.isProposed(follower.brokerId)
                     || (follower.hasCaughtUpRecently(nowMs) && isEligible(follower));

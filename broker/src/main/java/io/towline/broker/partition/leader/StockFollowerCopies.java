@@ -176,7 +176,7 @@ public record StockFollowerCopies(
               broker.isStockBroker(follower.brokerId),
               startOffset,
               fetchOffset,
-              broker.getDiskExecutor());
+              broker.getDiskExecutor().getExecutor(replica.getReplicaLog().getStore()));
       follower.lostRecordScan = scan;
       scan.start();
     }
