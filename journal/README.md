@@ -91,6 +91,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [A replica without the producer state of removed batches](decisions/replication/incomplete-producer-state.md)
 - [Confirming a partition's leadership](decisions/replication/leadership-confirmation.md)
 - [A read lease for deposed leaders](decisions/replication/read-lease.md)
+- [Memory for large batches](decisions/replication/large-batches.md)
 - [Replicas that miss a tombstone](decisions/replication/missed-tombstones.md)
 - [Transaction state in a partition](decisions/replication/partition-transactions.md)
 - [Producers that a partition does not know](decisions/replication/producer-state.md)

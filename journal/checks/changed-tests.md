@@ -104,3 +104,10 @@ An independent review compared these tests and checkers with release 0.2.0, or w
 | 1a34cbb3 (T-43) | `TransactionCoordinatorTest.abortsAtTheTimeoutAfterAStepOfOneClock` | An early abort in the four cases with a forward step |
 | 25f29b56 (T-44) | `RestartedSequenceTest.refusesAnotherFirstBatchOfKafkaPython` | The batch is not refused |
 | c5c7d2db (T-44) | `DelayedRequestTest.confirmsTheFirstRetryOfSaramaWithACustomClientId` | OUT_OF_ORDER_SEQUENCE_NUMBER |
+
+## With the fixes of R-649 and D-661
+
+These two changes have not had an independent check.
+
+- `ReplicationTest.formerLeaderTruncatesBeforeItCountsOrExposesAnything` relied on a stalled follower that stayed in the ISR, which was R-649. Its controller is now unreachable, and its assertions are unchanged.
+- `DiskBacklogTest.refusesAllPartitionsOfARequest` required the whole refusal in Produce 12. It now requires the partial one, and `delaysOldVersionsUpToABound` still requires the whole one in Produce 7.

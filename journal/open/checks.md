@@ -48,17 +48,15 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 - [Q-643](../bugs/quorum/Q-643-zone-loss-at-scale.md): the duration of a zone's failover, stop and return at 1,008 brokers, and a suspicion at the start of an overload. Both depend on real processors.
 - [R-660](../bugs/replication/R-660-uneven-leaders-after-failover.md): uneven leader traffic after a failover during a rebalance, which was not traced.
 - [D-652](../bugs/storage/D-652-no-free-inodes.md): a volume without free inodes. The simulated disk has no such limit.
-- [D-661](../bugs/storage/D-661-one-directory-delays-others.md): a stalled or full directory delays the others.
-- [R-653](../bugs/replication/R-653-balancer-sums-directories.md) has no test for two directories on one volume, and [R-649](../bugs/replication/R-649-stalled-follower-is-not-timed.md) none for the records that a new leader inherits.
+- [D-661](../bugs/storage/D-661-one-directory-delays-others.md): the threads that timestamp searches, DeleteRecords and DescribeLogDirs share.
+- [R-653](../bugs/replication/R-653-balancer-sums-directories.md) has no test for two directories on one volume.
 
 ## Known only by reading
 
 T-685, T-686 and the first three items of N-696 have unit or simulator tests, but were never run with a real client or provider.
 These leads come from the source of 0.4.0. They have no test, and were not checked against later changes.
 
-- `SegmentReads.readBatches` queues no repair if the segment cannot be opened.
 - A failed update of a quota callback loses its removals, and a connection's first ShareFetch has no callback quota.
 - A client's ListGroups or OffsetForLeaderEpoch uses the authorizer threads that are reserved for nodes, so a slow plug-in lets clients delay a peer's first grant.
-- A Produce request that a full broker refuses as a whole may hide another partition's new leader from aiokafka.
 - `preflight` passes a `towline.http.listener` that cannot be bound. The start then converts the logs and exits with 2.
 - Readmission after a zone's pause was changed by reading, and has not run on 1,000 real brokers.

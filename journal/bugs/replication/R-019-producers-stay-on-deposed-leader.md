@@ -7,5 +7,5 @@
   NOT_LEADER_OR_FOLLOWER.
 - **Test:** `IsolatedBrokerTest.leaderWithoutALeaseOrAConfirmationRedirectsProducers`
 - **Cost:** One round trip to each follower a second while the quorum is unreachable.
-- **Same kind:** A request that already waits still runs to its timeout, and the cut-off broker's Metadata named itself
+- **Same kind:** A request that already waits ran to its timeout, and the cut-off broker's Metadata named itself
   ([R-62](R-062-isolated-leader-names-itself.md)).

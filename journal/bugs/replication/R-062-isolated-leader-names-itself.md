@@ -10,8 +10,9 @@
 - **Test:** `SuccessorLookupTest`. On real processes all 12 producers, librdkafka, kafka-python and kafkajs resume, and a quorum outage with a paused
   follower is unchanged for all four.
 - **Cost:** While a leader is isolated and clients ask for it, up to two Metadata requests a second to each of those brokers.
+- **Same kind:** A Produce request that preceded the failed confirmation waited for its timeout of 30 s. It now gets the NOT_LEADER_OR_FOLLOWER of a new one (`IsolatedBrokerTest.redirectsAProducerWhoseRequestPrecededTheIsolation`).
+  If no successor exists, as in a quorum outage with a paused follower, a producer without idempotence then stores that batch twice after about 3 s instead of 30 s.
 - **Same kind, open:**
-  - A Produce request that was accepted before the confirmation failed still waits for its timeout, 30 s by default. Failing it earlier was not tried.
   - The leader still names itself if it reaches none of those brokers, or if ACLs deny the brokers `Describe` on the topic. It names no leader if its image lacks the
     successor's registration. DescribeTopicPartitions is unchanged.
-- **Expected to fail:** `IsolatedBrokerTest.redirectsAProducerWhoseRequestPrecededTheIsolation` and `SuccessorLookupTest.leaderThatReachesNoNodeDoesNotNameItself`.
+- **Expected to fail:** `SuccessorLookupTest.leaderThatReachesNoNodeDoesNotNameItself`.

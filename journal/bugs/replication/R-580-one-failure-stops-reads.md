@@ -27,6 +27,26 @@ Expected to fail: `ReadLeaseTest.formerLeaderWithAFollowerServesNoDeletedRecordA
 - **Cause:** a restarted leader took itself for a successor. Like stock, the controller fences a stopping broker without leaderships with the record of a failure, so its followers seemed cut off.
 - **Fix:** a leader is a successor only if another broker may have led since its own last epoch. An epoch without a leader does not count, and after a restart the log's `MatchedEpoch` supplies that epoch.
 - **Test:** `ReadLeaseTest.restartedSoleLeaderCompletesADeletionUnlessAnotherBrokerMayHaveLed`.
-- **Cost:** nothing stores whether a follower has fetched, so a sole successor that restarts during the cut acknowledges deletions again, as on stock and in 0.4.0.
-  Expected to fail: `.formerLeaderWithAFollowerServesNoDeletedRecordAfterItsSuccessorRestarts`. Closing that needs one more stored flag for each log.
 - **Rejected by reading:** marking every clean stop with `inControlledShutdown`. The records would differ from stock's, and it would not help under stock controllers.
+
+## A successor that restarts
+
+- **Symptom:** after the fix above, a sole successor that restarted during the cut acknowledged deletions again, as on stock and in 0.4.0.
+- **Cause:** nothing stored whether a follower had fetched since its election.
+- **Fix:** `MatchedEpoch` stores that flag, in the entry that each election already writes. No commit waits for the entry that clears it, since an outdated flag only makes DeleteRecords wait.
+- **Cost:** one more entry of 8 bytes in the write-ahead log for each election of another broker.
+- **Test:** `ReadLeaseTest.restartedSoleSuccessorCompletesNoDeletionThatItsFormerLeaderWouldServe`, after a shutdown and after a power loss.
+
+## Why the reassignment stays open
+
+Take a former leader L with its follower F, and a sole replica S that a reassignment has added since. L receives the same messages as when the quorum and its other follower have failed.
+S has the same metadata and the same log as when L and F had never been replicas, or have stopped: stock's records keep no former replicas. So one of three things must give:
+
+| Choice | Cost |
+|---|---|
+| L serves nothing without the quorum and one follower | Committed records are unreadable after two failures, where stock serves them |
+| S deletes nothing while any two brokers are fenced | Kafka Streams' deletions fail throughout a rack's outage or restart |
+| L serves the deleted records | The present behavior, and stock's |
+
+A list of former replicas that each leader stores and passes to its followers would close it among Towline brokers. It needs a new stored and wire format, and blocks DeleteRecords after the
+usual repair, a reassignment away from two dead brokers, until they are unregistered. It was not built.

@@ -7,6 +7,6 @@
   records anew, and sends only to the brokers that failed. So requests up to Produce 7, its latest version, are still appended until they have added
   16 MiB, or an eighth of the memory for requests. Holding all requests instead would fill the memory for clients' traffic, and stop the healthy directories.
 - **Test.** `DiskBacklogTest`.
-- **Cost.** While a directory is overloaded, batches for other directories in the same request are refused too. The cache can grow by that reserve.
+- **Cost.** While a directory is overloaded, batches for other directories in the same request of up to Produce 7 are refused too. The cache can grow by that reserve.
 - **Of its kind.** `ValidationBudget` refuses the rest of a request that expands to more than 128 MiB plus 32 times its size. That stays, because
   the retry of a wholly refused request would never succeed.

@@ -27,5 +27,5 @@ A confirmation that the controller has not answered within 1 s now renews the le
 The successor counts from the time at which it applied the election, and from each follower's first fetch, which follow the former leader's last renewal. It waits only if an assigned replica
 has not followed the deletion, or a replica was just removed. Like the other leases, this relies on the rates of monotonic clocks.
 
-**Limits.** A restart ends a sole successor's wait, since nothing stored tells it from a leader whose followers have stopped cleanly. A stock or 0.4.0 successor does not wait, which leaves the lease's duration. A share fetch does not wait for the lease, so it is refused only once a confirmation has failed.
+**Limits.** A reassignment ends a sole successor's wait. A stock or 0.4.0 successor does not wait, which leaves the lease's duration. A share fetch does not wait for the lease, so it is refused only once a confirmation has failed.
 The latency of the first Fetch was not measured; it is the round trip of ListOffsets.

@@ -2,6 +2,7 @@ package io.towline.broker.produce;
 
 import static java.util.Objects.requireNonNull;
 
+import io.towline.broker.client.KafkajsRequest;
 import io.towline.broker.partition.AppendRequest;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
@@ -181,7 +182,11 @@ public final class ProduceHandler {
       }
     }
 
-    /** Refuses the batches for {@code store}. One that has another leader is redirected instead. */
+    /**
+     * Refuses the batches for {@code store}, or all in a version of kafkajs, which may be
+     * unrecognized and loses records after a partial refusal. A batch that has another leader is
+     * redirected instead.
+     */
     private void refuseDirectory(LogStore store, ErrorCode retriableError, String message) {
       if (producer.client().losesRecordsInRetries()) {
         refuseFinally(message);
@@ -191,7 +196,8 @@ public final class ProduceHandler {
       for (Append append : appends) {
         if (append.validationFailure == null
             && append.target != null
-            && append.target.getStore().equals(store)) {
+            && (append.target.getStore().equals(store)
+                || producer.version() <= KafkajsRequest.LAST_VERSION)) {
           append.validationFailure =
               append.target.isLeader()
                   ? refusal

@@ -2,6 +2,7 @@ package io.towline.simulator.dataplane;
 
 import static io.towline.simulator.dataplane.Batches.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.broker.fetch.ConsumerConfirmations;
 import io.towline.broker.fetch.FetchHandler;
@@ -26,6 +27,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -41,47 +43,13 @@ class DirectoryIsolationTest {
 
   @Test
   void readsEachDirectoryOnItsOwnThreads() throws IOException {
-    for (int partition = 0; partition < 2; partition++) {
-      cluster.awaitResponse(leader.produce(partition, -1, createBatch("a")));
-      getStore(partition).checkpoint();
-      leader.getReplica(partition).getLog().shrinkCache(0);
-    }
     var usedStores = new ArrayList<LogStore>();
-    var executor =
-        new DiskExecutor() {
-          @Override
-          public void execute(Runnable task) {
-            throw new AssertionError("The read used the threads that all directories share");
-          }
 
-          @Override
-          public Executor getExecutor(LogStore store) {
-            usedStores.add(store);
-            return leader.getScheduler();
-          }
-        };
-    var replicas = leader.getPlane().getReplicas();
-    var reader = new ResponseReader(replicas, executor, executor, 1 << 20);
-    var response = new CompletableFuture<FetchResponse>();
-    var topic =
-        new FetchRequest.Topic(
-            "",
-            cluster.getTopicId(),
-            List.of(Batches.createPosition(0, 0), Batches.createPosition(1, 0)));
-
-    new FetchHandler(replicas, reader, 1, 1, new MemoryPool(1 << 20), new Random(1))
-        .handle(
-            Batches.buildFetch(cluster.getTopicId(), Batches.createPosition(0, 0))
-                .setTopics(List.of(topic))
-                .build(),
-            new FetchOrigin(
-                ScriptedBroker.CALLER,
-                (short) 17,
-                ScriptedBroker.LISTENER,
-                leader.getScheduler(),
-                new ConsumerConfirmations(),
-                RequestMemory.UNCOUNTED,
-                response::complete));
+    var response =
+        fetchUncachedPartitions(store -> {
+          usedStores.add(store);
+          return leader.getScheduler();
+        });
 
     assertThat(cluster.awaitResponse(response).responses().getFirst().partitions())
         .extracting(Batches::readValues)
@@ -89,12 +57,27 @@ class DirectoryIsolationTest {
     assertThat(usedStores).containsExactly(getStore(0), getStore(1));
   }
 
+  /** Expected to fail. */
+  @Test
+  void answersForOneDirectoryWhileAnotherIsStalled() throws IOException {
+    var response =
+        fetchUncachedPartitions(
+            store -> store.equals(getStore(0)) ? _ -> {} : leader.getScheduler());
+
+    cluster.runFor(ScriptedCluster.MAX_LAG_MS);
+
+    assertThatThrownBy(() -> assertThat(response).isDone()).isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void refusesOnlyTheBatchesOfTheFullDirectory() throws IOException {
     fillDirectories(0);
 
-    assertThat(produceToBothPartitions())
+    assertThat(produceToBothPartitions(12))
         .containsExactly(ErrorCode.NOT_ENOUGH_REPLICAS, ErrorCode.NONE);
+    assertThat(produceToBothPartitions(7))
+        .as("a version of kafkajs")
+        .containsOnly(ErrorCode.NOT_ENOUGH_REPLICAS);
   }
 
   @Test
@@ -102,7 +85,7 @@ class DirectoryIsolationTest {
     cluster.electLeader(2, 1, 2, 3);
     fillDirectories(0, 1);
 
-    assertThat(produceToBothPartitions())
+    assertThat(produceToBothPartitions(7))
         .containsExactly(ErrorCode.NOT_LEADER_OR_FOLLOWER, ErrorCode.NOT_ENOUGH_REPLICAS);
   }
 
@@ -135,7 +118,7 @@ class DirectoryIsolationTest {
     }
   }
 
-  private List<ErrorCode> produceToBothPartitions() {
+  private List<ErrorCode> produceToBothPartitions(int version) {
     List<ProduceRequest.Partition> partitions =
         IntStream.range(0, 2)
             .mapToObj(
@@ -143,7 +126,7 @@ class DirectoryIsolationTest {
             .toList();
     var topic = new ProduceRequest.Topic(ScriptedCluster.TOPIC, Uuid.ZERO, partitions);
     return cluster
-        .awaitResponse(leader.produce(topic, 1, 12))
+        .awaitResponse(leader.produce(topic, 1, version))
         .responses()
         .getFirst()
         .partitionResponses()
@@ -154,5 +137,50 @@ class DirectoryIsolationTest {
 
   private LogStore getStore(int partition) {
     return leader.getReplica(partition).getStore();
+  }
+
+  private CompletableFuture<FetchResponse> fetchUncachedPartitions(
+      Function<LogStore, Executor> executors) throws IOException {
+    for (int partition = 0; partition < 2; partition++) {
+      cluster.awaitResponse(leader.produce(partition, -1, createBatch("a")));
+      getStore(partition).checkpoint();
+      leader.getReplica(partition).getLog().shrinkCache(0);
+    }
+    var executor =
+        new DiskExecutor() {
+          @Override
+          public void execute(Runnable task) {
+            throw new AssertionError("The read used the threads that all directories share");
+          }
+
+          @Override
+          public Executor getExecutor(LogStore store) {
+            return executors.apply(store);
+          }
+        };
+    var replicas = leader.getPlane().getReplicas();
+    var reader = new ResponseReader(replicas, executor, executor, 1 << 20);
+    var response = new CompletableFuture<FetchResponse>();
+    var topic =
+        new FetchRequest.Topic(
+            "",
+            cluster.getTopicId(),
+            List.of(Batches.createPosition(0, 0), Batches.createPosition(1, 0)));
+
+    new FetchHandler(replicas, reader, 1, 1, new MemoryPool(1 << 20), new Random(1))
+        .handle(
+            Batches.buildFetch(cluster.getTopicId(), Batches.createPosition(0, 0))
+                .setTopics(List.of(topic))
+                .build(),
+            new FetchOrigin(
+                ScriptedBroker.CALLER,
+                (short) 17,
+                ScriptedBroker.LISTENER,
+                leader.getScheduler(),
+                new ConsumerConfirmations(),
+                RequestMemory.UNCOUNTED,
+                response::complete));
+
+    return response;
   }
 }

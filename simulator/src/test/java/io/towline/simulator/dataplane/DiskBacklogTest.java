@@ -36,9 +36,14 @@ class DiskBacklogTest {
   }
 
   @Test
-  void refusesAllPartitionsOfARequest() {
-    assertRefused(produceToBoth("value", 12));
-    assertThat(leader.getReplica(1).getLog().getEndOffset()).isZero();
+  void refusesOnlyThePartitionsOfTheOverloadedDirectory() throws IOException {
+    var result = produceToBoth("value", 12);
+    leader.getReplica(1).getStore().commit();
+
+    assertThat(cluster.awaitResponse(result).responses().getFirst().partitionResponses())
+        .extracting(partition -> ErrorCode.forCode(partition.errorCode()))
+        .containsExactly(ErrorCode.NONE, ErrorCode.REQUEST_TIMED_OUT);
+    assertThat(leader.getReplica(0).getLog().getEndOffset()).isEqualTo(10);
   }
 
   @Test

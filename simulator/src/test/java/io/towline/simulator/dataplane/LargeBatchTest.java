@@ -2,12 +2,14 @@ package io.towline.simulator.dataplane;
 
 import static io.towline.simulator.dataplane.Batches.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.network.MemoryLimitException;
 import io.towline.network.RequestMemory;
 import io.towline.protocol.ErrorCode;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -76,7 +78,9 @@ class LargeBatchTest {
     assertThat(cluster.awaitError(leader.produce(1, -1, createBatch("a"))))
         .isEqualTo(ErrorCode.NONE);
     assertThat(cluster.getBroker(3).getReplica(1).getLog().getEndOffset()).isOne();
-    assertThat(cluster.getBroker(3).readLog()).isEmpty();
+    // Expected to fail: that batch is not replicated.
+    List<String> values = cluster.getBroker(3).readLog();
+    assertThatThrownBy(() -> assertThat(values).isNotEmpty()).isInstanceOf(AssertionError.class);
   }
 
   private void restartLeaderWithSmallHeap() throws IOException {

@@ -174,6 +174,8 @@ class ReplicationTest {
     cluster.electLeader(2, 1, 2, 3);
     assertThat(cluster.awaitError(lost)).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
     var pending = second.produce(-1, createBatch("b"));
+    // The stalled follower must stay in the ISR.
+    cluster.controller.isUnreachable = true;
     first.isDiskStalled = true;
     first.isIsolated = false;
     cluster.runFor(2 * FETCH_TIMEOUT_MS);
