@@ -40,3 +40,14 @@ The host was contended, most of all in the first round, and the two changes were
 | Rebalance | 507, 421, 376 | 872, 433, 404 | 665, 419, 466 |
 | Probe on the last broker, p99 | 140, 128, 135 | 210, 230, 133 | 167, 79, 93 |
 | Produce p99 | 159, 168, 137 | 441, 256, 221 | 196, 136, 223 |
+
+Two further comparisons separated them. The produce p99 was 264, 225, 229 and 180 without 4fdbf466f, and 405, 396, 245 and 316 with it but without cef1abd24, on a contended host. So 6750620fc paces by the 90th percentile again.
+
+| Each cluster's median, in the order of the runs | Rebalance | Probe on the last broker, p99 | Produce p99 |
+|---|---|---|---|
+| 0.4.0, five rebalances each; the first pair was contended | 615, 497, 414, 393 | 164, 146, 132, 98 | 213, 167, 164, 141 |
+| 6750620fc, alternating with it | 740, 379, 442, 494 | 259, 68, 126, 125 | 284, 108, 224, 178 |
+| 6750620fc, nine rebalances each | 472, 361, 385, 341, 391 | 145, 105, 88, 81, 76 | 239, 144, 168, 125, 195 |
+| That without cef1abd24, alternating with it | 409, 376, 334, 369, 385 | 102, 143, 73, 79, 107 | 170, 200, 161, 132, 178 |
+
+The last broker's p99 is 0.4.0's again. The produce p99 was worse in three of four pairs, but the ranges overlap, and the next five clusters had 0.4.0's median. cef1abd24 has neither a cost nor a gain at this size.

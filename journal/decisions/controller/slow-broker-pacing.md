@@ -13,14 +13,19 @@ The window was what the 90th percentile applied in a target time, and at least 2
 So the window stayed at its minimum, and the rate was 2,000 records for each such delay. That is inferred from the table's 85 ms for a request and its completions; the window was not recorded.
 Yet the whole rebalance is only 80 to 280 ms of a broker's replay.
 
+4fdbf466f tried these rules.
+
 | Rule | Why |
 |---|---|
 | The median broker sets the pace. It may always lack 20 records for each broker, up to 10,000 | That is 15 to 55 ms of replay, and half of what a mass failover tolerates. In a small cluster a broker's own replicas are the cost, so the minimum stays |
 | The 90th percentile may lack 100 records for each broker, up to 100,000, or 500 ms of its work | It catches up after a rebalance in merged images. Without any bound, a long job would leave half of the brokers ever further behind |
 | The delays are counted in a histogram | Keeping them sorted was 13% of the controller thread |
 
-In `TowlineAdmissionTest`, a fifth of 150 brokers apply nothing, and 15 requests are admitted where the former rule admitted 3. Neither the rules nor the histogram were timed alone.
+In a test, a fifth of 150 brokers applied nothing, and 15 requests were admitted where the former rule admitted 3. Neither the rules nor the histogram were timed alone.
 Only a larger window for the 90th percentile would have let the median broker's backlog grow as far.
+
+**Pacing by the median is undone.** It showed no gain on 306 brokers, and [lengthened both p99s on 18](../../measurements/cost-of-loss-fixes.md#after-the-work-on-speed-and-scale) by half, since up to half of the brokers could then lag.
+The 90th percentile paces again, in one window. It keeps the histogram, and the median's allowance of 20 records for each broker, so only clusters of over 100 brokers differ from 0.4.0.
 
 ## Stock brokers
 
