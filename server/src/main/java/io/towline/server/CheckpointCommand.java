@@ -90,6 +90,7 @@ public final class CheckpointCommand implements Callable<Integer> {
       if (!identities.isEmpty()) {
         Map<Uuid, LogStore> stores =
             LogStores.acquireAll(
+                LocalDisk.INSTANCE,
                 config,
                 identities,
                 ResourceBudget.createForProcess(),

@@ -29,6 +29,7 @@ import io.towline.server.setup.SettingCatalog;
 import io.towline.server.status.NodeComponents;
 import io.towline.storage.MetaProperties;
 import io.towline.storage.disk.LocalDisk;
+import io.towline.storage.space.RetryingDisk;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.List;
@@ -44,6 +45,7 @@ import org.slf4j.LoggerFactory;
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
+  private final RetryingDisk brokerDisk = new RetryingDisk(LocalDisk.INSTANCE);
   private final NodeDirectories directories;
   private final Network network;
   private final NodePlugins plugins;
@@ -98,7 +100,13 @@ public final class Node implements AutoCloseable {
         BuildId.CURRENT);
     plugins = NodePlugins.start(config, identity.clusterId());
     Authorizer authorizer = requireNonNullElse(plugins.findAuthorizer(), security.getAuthorizer());
-    raft = RaftDriver.open(config, identity, network);
+    // A controller alone serves no records, so it exits and leaves the quorum to the others.
+    raft =
+        RaftDriver.open(
+            config,
+            identity,
+            network,
+            roles.contains(Role.BROKER) ? brokerDisk : LocalDisk.INSTANCE);
     publisher = new MetadataPublisher(config, raft);
     // First, so that no other listener acts on metadata whose ACLs are not in force yet.
     publisher.addListener(security);
@@ -124,6 +132,7 @@ public final class Node implements AutoCloseable {
         roles.contains(Role.BROKER)
             ? new BrokerServer(
                 brokerConfig,
+                brokerDisk,
                 directories.getLogIdentities(),
                 network,
                 raft,
@@ -143,6 +152,7 @@ public final class Node implements AutoCloseable {
 
   /** Binds the listeners and joins the cluster. A broker returns once it serves clients. */
   public void start() throws IOException, InterruptedException {
+    brokerDisk.setBlocking(true);
     if (controller != null) {
       controller.start();
     }
@@ -158,6 +168,7 @@ public final class Node implements AutoCloseable {
   @Override
   public void close() throws IOException {
     LOG.info("Stopping");
+    brokerDisk.setBlocking(false);
     if (broker != null) {
       broker.close();
     }

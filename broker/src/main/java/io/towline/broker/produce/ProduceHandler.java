@@ -29,7 +29,6 @@ import io.towline.protocol.acl.ResourceType;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.data.ProduceResponse;
 import io.towline.protocol.record.RecordBatch;
-import io.towline.storage.space.SpaceUse;
 import io.towline.storage.store.LogStore;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -167,11 +166,13 @@ public final class ProduceHandler {
     }
 
     private void checkSpace() {
+      int newLogCount = 0;
       for (Append append : appends) {
-        if (append.target != null
-            && append.validBatch != null
-            && append.validationFailure == null
-            && !append.target.getStore().getSpace().allowsWrite(SpaceUse.PRODUCE)
+        if (append.target == null || append.validBatch == null || append.validationFailure != null) {
+          continue;
+        }
+        newLogCount += append.target.getLog().getEndOffset() == 0 ? 1 : 0;
+        if (!append.target.getStore().getSpace().allowsProduce(newLogCount)
             && append.target.isLeader()) {
           // Every client retries this error, and none refreshes its metadata for it.
           refuseDirectory(

@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.protocol.Records;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.DiskFile;
+import io.towline.storage.disk.InodeCounts;
 import io.towline.storage.disk.Volume;
 import java.io.Closeable;
 import java.io.EOFException;
@@ -13,6 +14,7 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -51,6 +53,9 @@ public final class MemoryDisk implements Disk {
 
   @GuardedBy("this")
   private long capacityBytes = Long.MAX_VALUE;
+
+  @GuardedBy("this")
+  private long inodeCapacity = Long.MAX_VALUE;
 
   @GuardedBy("this")
   private boolean failsNextSync;
@@ -114,10 +119,16 @@ public final class MemoryDisk implements Disk {
     capacityBytes = sizeBytes;
   }
 
-  /** Cancels the injected faults that have not happened yet, and the capacity limit. */
+  /** Makes a creation throw if there would be more than {@code count} files and directories. */
+  public synchronized void setInodeCapacity(long count) {
+    inodeCapacity = count;
+  }
+
+  /** Cancels the injected faults that have not happened yet, and the capacity limits. */
   public synchronized void clearFaults() {
     remainingOperationCount = Long.MAX_VALUE;
     capacityBytes = Long.MAX_VALUE;
+    inodeCapacity = Long.MAX_VALUE;
     failsNextSync = false;
     losesNextSync = false;
   }
@@ -173,6 +184,7 @@ public final class MemoryDisk implements Disk {
   public synchronized DiskFile openForWrite(Path path) throws IOException {
     if (!exists(path)) {
       countOperation();
+      requireFreeInode(path);
       getDirectory(Disk.getParent(path)).put(getName(path), new MemoryFile());
     }
     return openForRead(path);
@@ -198,6 +210,16 @@ public final class MemoryDisk implements Disk {
     return capacityBytes == Long.MAX_VALUE ? 0 : capacityBytes;
   }
 
+  @Override
+  public synchronized InodeCounts getInodeCounts(Path directory) {
+    if (inodeCapacity == Long.MAX_VALUE) {
+      return InodeCounts.UNKNOWN;
+    }
+    var nodes = new ArrayList<MemoryNode>();
+    root.visitTree(nodes::add);
+    return new InodeCounts(inodeCapacity, Math.max(0, inodeCapacity - nodes.size()));
+  }
+
   /** This disk has no clock, so its files never age. */
   @Override
   public long getModifiedTimeMs(Path path) {
@@ -216,6 +238,7 @@ public final class MemoryDisk implements Disk {
   public synchronized void createDirectory(Path directory) throws IOException {
     countOperation();
     if (!exists(directory)) {
+      requireFreeInode(directory);
       getDirectory(Disk.getParent(directory)).put(getName(directory), new MemoryDirectory());
     }
   }
@@ -312,6 +335,13 @@ public final class MemoryDisk implements Disk {
     MemoryDirectory parent = getDirectory(Disk.getParent(directory));
     parent.put(getName(directory), content);
     parent.sync();
+  }
+
+  @GuardedBy("this")
+  private void requireFreeInode(Path path) throws IOException {
+    if (inodeCapacity != Long.MAX_VALUE && getInodeCounts(path).freeCount() == 0) {
+      throw new IOException(path + ": No space left on device");
+    }
   }
 
   @GuardedBy("this")

@@ -32,6 +32,21 @@ public interface Disk {
   /** Returns the size of the file system that holds {@code directory}, or 0 if it is unknown. */
   long getTotalBytes(Path directory) throws IOException;
 
+  default InodeCounts getInodeCounts(Path directory) throws IOException {
+    return InodeCounts.UNKNOWN;
+  }
+
+  /**
+   * Extends a file to {@code sizeBytes} of zeros for which the file system has reserved space. It
+   * creates an absent file, and throws if the file system cannot do that.
+   */
+  default void allocateFile(Path path, long sizeBytes) throws IOException {
+    try (DiskFile file = openForWrite(path)) {
+      long position = file.getSize();
+      file.write(ByteBuffer.allocate(Math.toIntExact(Math.max(0, sizeBytes - position))), position);
+    }
+  }
+
   long getModifiedTimeMs(Path path) throws IOException;
 
   void setModifiedTimeMs(Path path, long timeMs) throws IOException;

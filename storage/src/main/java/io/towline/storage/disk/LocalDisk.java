@@ -59,6 +59,26 @@ public final class LocalDisk implements Disk {
     return directory.toFile().getTotalSpace();
   }
 
+  /** Like the two sizes, it reports an error as an unknown value. */
+  @Override
+  public InodeCounts getInodeCounts(Path directory) {
+    try {
+      return NativeSpace.readInodeCounts(directory);
+    } catch (IOException _) {
+      return InodeCounts.UNKNOWN;
+    }
+  }
+
+  @Override
+  public void allocateFile(Path path, long sizeBytes) throws IOException {
+    try (DiskFile file = openForWrite(path)) {
+      long position = file.getSize();
+      if (position < sizeBytes) {
+        NativeSpace.allocateRange(path, position, sizeBytes - position);
+      }
+    }
+  }
+
   @Override
   public long getModifiedTimeMs(Path path) throws IOException {
     return Files.getLastModifiedTime(path).toMillis();

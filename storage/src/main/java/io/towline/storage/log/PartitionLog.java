@@ -377,6 +377,13 @@ public final class PartitionLog extends Log {
         .sum();
   }
 
+  /** Returns the number of segments that have batches, but no file yet. */
+  public synchronized long countUnwrittenSegments() {
+    return segments.getUnsynced().stream()
+        .filter(segment -> segment.getSizeBytes() > 0 && segment.getFileBytes() < 0)
+        .count();
+  }
+
   /** Returns null during recovery and after deletion. */
   public @Nullable FreeSpace getSpace() {
     LogOwner owner = store;
@@ -434,6 +441,9 @@ public final class PartitionLog extends Log {
     if (owner != null) {
       appendedBytes += batches.remaining();
       owner.getSpace().countAppend(batches.remaining());
+      if (segments.getLast().getSizeBytes() <= batches.remaining()) {
+        owner.getSpace().countSegment();
+      }
       if (areAppendsTransient()) {
         transientVersion = version;
       }

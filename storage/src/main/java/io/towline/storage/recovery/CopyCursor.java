@@ -72,15 +72,18 @@ final class CopyCursor {
         + batch.toBuffer().getInt(RecordBatch.CHECKSUM_INDEX);
   }
 
-  private void readBatches(long offset) throws UnusableCopyException {
-    List<RecordBatch> received;
+  static List<RecordBatch> readUnverified(RemoteCopy copy, long offset)
+      throws UnusableCopyException {
     try {
-      received = RecordBatch.split(copy.read(offset));
+      return RecordBatch.split(copy.read(offset));
     } catch (IOException | MalformedInputException e) {
       throw new UnusableCopyException(
           "the read at offset=%d failed: %s".formatted(offset, e.getMessage()));
     }
-    received.stream()
+  }
+
+  private void readBatches(long offset) throws UnusableCopyException {
+    readUnverified(copy, offset).stream()
         .takeWhile(batch -> batch.endOffset() > offset && isInLog(batch))
         .forEach(batches::add);
     if (batches.isEmpty()) {

@@ -32,6 +32,10 @@ public final class RepairQueue {
     copyFinder = finder;
   }
 
+  public List<RemoteCopy> findCopies(PartitionLog log) {
+    return copyFinder.apply(log);
+  }
+
   public void addSegment(PartitionLog log, Segment segment, long offset, IOException failure) {
     if (repairs.putIfAbsent(segment, new SegmentRepair(disk, log, segment, offset, isCanceled))
         == null) {

@@ -1,6 +1,7 @@
 package io.towline.storage.recovery;
 
 import io.towline.storage.disk.Disk;
+import io.towline.storage.disk.InodeCounts;
 import io.towline.storage.space.BallastFile;
 import io.towline.storage.space.SpaceStatus;
 import io.towline.storage.wal.WalReader;
@@ -14,22 +15,27 @@ import org.slf4j.LoggerFactory;
 public final class StartUpSpace {
   private static final Logger LOG = LoggerFactory.getLogger(StartUpSpace.class);
 
+  private static final int MIN_FREE_INODE_COUNT = 16;
+
   private StartUpSpace() {}
 
   /**
    * Deletes the ballast file and the obsolete ends of the write-ahead log's files, if less than
-   * half of the default reserve is free. The caller holds the lock of {@code directory}, and has
-   * not opened its store.
+   * half of the default reserve or than the ballast is free, or almost no inode. The caller holds
+   * the lock of {@code directory}, and has not opened its store.
    */
   public static void reclaimIfFull(Disk disk, Path directory) throws IOException {
     long usableBytes = disk.getUsableBytes(directory);
     long reserveBytes =
         SpaceStatus.computeReserveBytes(
             SpaceStatus.AUTOMATIC_RESERVE, disk.getTotalBytes(directory));
-    if (usableBytes >= reserveBytes / 2) {
+    var ballast = new BallastFile(disk, directory);
+    InodeCounts inodes = disk.getInodeCounts(directory);
+    boolean lacksInodes = inodes.totalCount() > 0 && inodes.freeCount() < MIN_FREE_INODE_COUNT;
+    if (usableBytes >= Math.max(reserveBytes / 2, ballast.readSizeBytes()) && !lacksInodes) {
       return;
     }
-    new BallastFile(disk, directory).delete();
+    ballast.delete();
     // After a kill, the checkpoint's rename may be visible but not durable.
     disk.syncDirectory(directory);
     Optional<Checkpoint> checkpoint = Checkpoint.read(disk, directory);

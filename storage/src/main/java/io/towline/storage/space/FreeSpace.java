@@ -27,6 +27,7 @@ public final class FreeSpace {
   private final LongSupplier unwrittenBytes;
   private final Runnable measurementRequest;
   private final BallastFile ballast;
+  private final FreeInodes inodes;
   private final AtomicLong writtenBytes = new AtomicLong();
   private volatile Measurement last = new Measurement(SpaceStatus.UNKNOWN, 0);
 
@@ -34,6 +35,7 @@ public final class FreeSpace {
    * Admits all writes until the first {@link #measure}.
    *
    * @param unwrittenBytes the size of the appended batches that no segment file has yet
+   * @param unwrittenSegments the number of segments that have batches, but no file yet
    * @param measurementRequest requests a call of {@link #measure}, and does not block
    */
   public FreeSpace(
@@ -41,6 +43,7 @@ public final class FreeSpace {
       Path directory,
       long configuredReserveBytes,
       LongSupplier unwrittenBytes,
+      LongSupplier unwrittenSegments,
       Runnable measurementRequest) {
     this.disk = disk;
     this.directory = directory;
@@ -48,6 +51,7 @@ public final class FreeSpace {
     this.unwrittenBytes = unwrittenBytes;
     this.measurementRequest = measurementRequest;
     ballast = new BallastFile(disk, directory);
+    inodes = new FreeInodes(unwrittenSegments);
   }
 
   public SpaceStatus getStatus() {
@@ -58,6 +62,16 @@ public final class FreeSpace {
   public boolean allowsWrite(SpaceUse use) {
     return (use != SpaceUse.PRODUCE || last.status.level() != SpaceStatus.Level.FULL)
         && fitsEstimate(use, 0);
+  }
+
+  /** Returns whether producers may append, which gives {@code newLogCount} logs their files. */
+  public boolean allowsProduce(int newLogCount) {
+    return allowsWrite(SpaceUse.PRODUCE) && inodes.hasInodes(SpaceUse.PRODUCE, newLogCount);
+  }
+
+  /** Counts a segment that has received its first batch. It never blocks. */
+  public void countSegment() {
+    inodes.countSegment();
   }
 
   /** Counts appended batches, which may also extend the write-ahead log. It never blocks. */
@@ -94,34 +108,50 @@ public final class FreeSpace {
     long pendingBytes = unwrittenBytes.getAsLong();
     long freeBytes = Math.max(0, disk.getUsableBytes(directory) - pendingBytes + ballastBytes);
     SpaceStatus previous = last.status;
-    last = new Measurement(previous.createNext(totalBytes, freeBytes, reserveBytes), countedBytes);
+    SpaceStatus next = previous.createNext(totalBytes, freeBytes, reserveBytes);
+    if (configuredReserveBytes != 0) {
+      inodes.measure(disk, directory);
+    }
+    last =
+        new Measurement(
+            inodes.isFull() ? next.withLevel(SpaceStatus.Level.FULL) : next, countedBytes);
     if (last.status.level() != previous.level()) {
       logLevel(last.status);
     }
   }
 
   /** Gives the ballast file the size for the last measurement. */
-  public synchronized void adjustBallast() throws IOException {
-    long currentBytes = ballast.readSizeBytes();
-    long sizeBytes = BallastFile.computeSizeBytes(last.status, currentBytes);
-    if (sizeBytes != currentBytes) {
-      try {
-        ballast.resize(sizeBytes);
-      } catch (IOException e) {
-        // Another program has taken the space since the measurement, and no record is affected.
-        LOG.warn("Cannot resize the ballast file in {}: {}", directory, e.toString());
-      }
-    }
+  public void adjustBallast(long replayBytes) throws IOException {
+    ballast.adjustSize(last.status, replayBytes);
+  }
+
+  /** Precedes a commit after which a recovery would replay {@code replayBytes}. */
+  public void reserveReplayBytes(long replayBytes) {
+    ballast.reserveReplayBytes(last.status, replayBytes);
+  }
+
+  /** Handles a write that has failed for lack of space, and returns whether it has freed any. */
+  boolean releaseBallast() throws IOException {
+    measurementRequest.run();
+    return ballast.releaseBytes();
   }
 
   private boolean fitsEstimate(SpaceUse use, long sizeBytes) {
     Measurement current = last;
     long reserveBytes = current.status.reserveBytes();
     long freeBytes = current.status.freeBytes() - (writtenBytes.get() - current.countedBytes);
-    return reserveBytes == 0 || freeBytes - sizeBytes >= use.getMinFreeBytes(reserveBytes);
+    return (reserveBytes == 0 || freeBytes - sizeBytes >= use.getMinFreeBytes(reserveBytes))
+        && inodes.hasInodes(use, 0);
   }
 
   private void logLevel(SpaceStatus status) {
+    if (inodes.isFull()) {
+      LOG.error(
+          "{} has {}, and is refusing producers. Delete files or topics, move replicas away or enlarge the volume",
+          directory,
+          inodes.describeCounts());
+      return;
+    }
     String sizes =
         "%s has %,d of %,d MiB free"
             .formatted(directory, status.freeBytes() >> 20, status.totalBytes() >> 20);

@@ -25,7 +25,7 @@ public record SpaceStatus(long totalBytes, long freeBytes, long reserveBytes, Le
   private static final int LOW_PERCENT = 15;
 
   /** A level is left only this fraction of the reserve above its threshold. */
-  private static final int HYSTERESIS_DIVISOR = 16;
+  static final int HYSTERESIS_DIVISOR = 16;
 
   public static long computeReserveBytes(long configuredBytes, long totalBytes) {
     return configuredBytes == AUTOMATIC_RESERVE
@@ -38,6 +38,10 @@ public record SpaceStatus(long totalBytes, long freeBytes, long reserveBytes, Le
       long configuredReserveBytes, long totalBytes, long freeBytes) {
     return UNKNOWN.createNext(
         totalBytes, freeBytes, computeReserveBytes(configuredReserveBytes, totalBytes));
+  }
+
+  SpaceStatus withLevel(Level nextLevel) {
+    return new SpaceStatus(totalBytes, freeBytes, reserveBytes, nextLevel);
   }
 
   /** Returns the status that follows this one after a measurement. */

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
 
 /** Which logs a store has, and which deleted ones still have files. Thread-safe. */
 final class LogRegistry {
@@ -53,6 +54,10 @@ final class LogRegistry {
   /** Returns a view of the logs, which may change during an iteration. */
   Collection<PartitionLog> getLogs() {
     return logs.values();
+  }
+
+  @Nullable PartitionLog findLog(Path logDirectory) {
+    return logs.get(logDirectory);
   }
 
   /** The live logs, and the deleted ones whose directories may not be renamed yet. */

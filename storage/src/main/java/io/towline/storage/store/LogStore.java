@@ -9,6 +9,7 @@ import io.towline.storage.disk.Volume;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.WriteMode;
 import io.towline.storage.recovery.Checkpoint;
+import io.towline.storage.recovery.IncompleteStrays;
 import io.towline.storage.recovery.RemoteCopy;
 import io.towline.storage.recovery.RepairQueue;
 import io.towline.storage.recovery.StoreRecovery;
@@ -16,6 +17,7 @@ import io.towline.storage.segment.DirectoryNames;
 import io.towline.storage.segment.IndexFile;
 import io.towline.storage.segment.StrayMarker;
 import io.towline.storage.space.FreeSpace;
+import io.towline.storage.space.RetryingDisk;
 import io.towline.storage.space.SpaceStatus;
 import io.towline.storage.wal.CommitWitness;
 import io.towline.storage.wal.WalPosition;
@@ -72,6 +74,7 @@ public final class LogStore implements Closeable {
   private final List<String> damage;
   private final long recoveredBrokerEpoch;
   private final StrayWriter strayWriter;
+  private final IncompleteStrays incompleteStrays;
   private final LogCleaner cleaner;
   private final CompletableFuture<IOException> failure = new CompletableFuture<>();
 
@@ -98,13 +101,7 @@ public final class LogStore implements Closeable {
     recoveredBrokerEpoch = recovery.getBrokerEpoch();
     writes = new StoreWrites(this, config);
     workers = new StoreWorkers(this, config);
-    space =
-        new FreeSpace(
-            files.getDisk(),
-            directory,
-            config.reserveBytes(),
-            writes::countUnwrittenBytes,
-            workers::signalSpaceCheck);
+    space = createSpace(files.getDisk());
     long totalBytes = config.reserveBytes() == 0 ? 0 : files.getDisk().getTotalBytes(directory);
     checkpointBytes =
         totalBytes == 0
@@ -123,6 +120,13 @@ public final class LogStore implements Closeable {
     registry = new LogRegistry(files, directory, wal, recovery.getLogs().values());
     checkpointer = new Checkpointer(this, registry, files.getDisk(), volume, walStart);
     strayWriter = new StrayWriter(files.getDisk(), config, space, remover, workers);
+    incompleteStrays =
+        new IncompleteStrays(
+            files.getDisk(),
+            directory,
+            registry::findLog,
+            repairs::findCopies,
+            workers::isStopping);
     cleaner = new LogCleaner(files.getDisk(), config, registry, checkpointer, workers);
     // This first checkpoint names the new write-ahead log.
     checkpointer.saveBrokerEpoch(recoveredBrokerEpoch, Checkpoint.NO_BROKER_EPOCH);
@@ -153,6 +157,22 @@ public final class LogStore implements Closeable {
       recovered.close();
       throw e;
     }
+  }
+
+  private FreeSpace createSpace(Disk disk) {
+    var created =
+        new FreeSpace(
+            // The ballast file must not wait for space.
+            disk instanceof RetryingDisk retrying ? retrying.getDelegate() : disk,
+            directory,
+            config.reserveBytes(),
+            writes::countUnwrittenBytes,
+            writes::countUnwrittenSegments,
+            workers::signalSpaceCheck);
+    if (disk instanceof RetryingDisk retrying) {
+      retrying.addSpace(created);
+    }
+    return created;
   }
 
   public void start() {
@@ -239,6 +259,7 @@ public final class LogStore implements Closeable {
       fail(e);
       throw e;
     }
+    incompleteStrays.markListingOutdated();
     delete(log);
   }
 
@@ -274,7 +295,7 @@ public final class LogStore implements Closeable {
   /** Measures the free space. A full directory does not wait for the next interval of retention. */
   public void checkSpace() throws IOException {
     space.measure();
-    space.adjustBallast();
+    space.adjustBallast(wal.getReplayBytes());
     if (space.getStatus().level() == SpaceStatus.Level.FULL) {
       workers.signalRetention();
     }
@@ -293,8 +314,14 @@ public final class LogStore implements Closeable {
   public void commit() throws IOException {
     writes.prepareTruncations();
     writes.flushBypassingLogs();
-    wal.commit();
+    commitWriteAheadLog();
     checkpointer.saveIfRequested();
+  }
+
+  /** Reserves the space for a replay before the records are acknowledged. */
+  void commitWriteAheadLog() throws IOException {
+    space.reserveReplayBytes(wal.getReplayBytes() + wal.getPendingBytes());
+    wal.commit();
   }
 
   /**
@@ -352,9 +379,17 @@ public final class LogStore implements Closeable {
     strayWriter.writeCopies();
   }
 
-  /** Tries once to repair each segment in which a read has failed. */
+  /**
+   * Tries once to repair each segment in which a read has failed. A directory that is low on space
+   * also frees a segment of its {@link IncompleteStrays}.
+   */
   public void repairSegments() throws IOException {
     repairs.attemptRepairs();
+    if (space.getStatus().level() != SpaceStatus.Level.NORMAL
+        && incompleteStrays.deleteRedundantSegment()) {
+      space.measure();
+      workers.signalRepairer();
+    }
   }
 
   /** Shuts down cleanly: syncs everything and records {@code lastBrokerEpoch}. */

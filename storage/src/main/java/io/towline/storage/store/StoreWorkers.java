@@ -146,7 +146,7 @@ final class StoreWorkers {
   private void flushAndCommit() throws IOException {
     store.writes.flushBypassingLogs();
     store.ensureHealthy();
-    store.wal.commit();
+    store.commitWriteAheadLog();
   }
 
   private void commitWriteAheadLog() throws IOException {
@@ -157,7 +157,7 @@ final class StoreWorkers {
       LockSupport.parkNanos(startNanos - commitNanos);
     }
     store.ensureHealthy();
-    store.wal.commit();
+    store.commitWriteAheadLog();
     if (store.wal.getSizeBytes() >= store.checkpointBytes) {
       checkpointer.signal();
     }

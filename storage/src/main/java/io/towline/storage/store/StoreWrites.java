@@ -90,6 +90,12 @@ final class StoreWrites implements LogOwner {
         : store.registry.getLogs().stream().mapToLong(PartitionLog::getUnwrittenBytes).sum();
   }
 
+  long countUnwrittenSegments() {
+    return cachedBytes.get() == 0
+        ? 0
+        : store.registry.getLogs().stream().mapToLong(PartitionLog::countUnwrittenSegments).sum();
+  }
+
   boolean isWriteBehindDue() {
     return cachedBytes.get() > config.cacheBytes() * 2L / 3;
   }

@@ -1,0 +1,171 @@
+package io.towline.simulator.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.towline.config.resource.MemoryPool;
+import io.towline.protocol.Uuid;
+import io.towline.protocol.record.RecordBatchBuilder;
+import io.towline.storage.log.PartitionLog;
+import io.towline.storage.space.RetryingDisk;
+import io.towline.storage.space.SpaceStatus;
+import io.towline.storage.store.LogStore;
+import io.towline.storage.store.StoreConfig;
+import io.towline.storage.witness.WitnessLocation;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Random;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A store whose volume another program fills, or that runs out of inodes. */
+class FullVolumeTest {
+  private static final Path DIRECTORY = Path.of("/data");
+  private static final Path FOREIGN_FILE = Path.of("/foreign");
+  private static final Uuid ID = new Uuid(7, 7);
+
+  private final MemoryDisk memory = new MemoryDisk();
+  private final RetryingDisk disk = new RetryingDisk(memory);
+  private LogStore store;
+
+  FullVolumeTest() throws IOException {
+    memory.setCapacityBytes(8_000_000);
+    memory.setInodeCapacity(200);
+    memory.createDirectories(DIRECTORY);
+    store = openStore();
+    store.checkSpace();
+  }
+
+  @Test
+  void writesItsSegmentsFromTheBallast() throws IOException {
+    appendToNewLog(0, 500_000);
+    fillVolume();
+
+    store.checkpoint();
+
+    assertThat(store.hasFailed()).isFalse();
+    assertRecoveredLogCount(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void blocksACheckpointUntilTheVolumeHasSpace(boolean lacksInodes) throws Exception {
+    appendToNewLog(0, 500_000);
+    if (lacksInodes) {
+      memory.setInodeCapacity(200 - memory.getInodeCounts(DIRECTORY).freeCount());
+    } else {
+      // The other program takes whatever the ballast frees.
+      memory.setCapacityBytes(1);
+    }
+    FutureTask<Boolean> checkpoint = startBlockedCheckpoint();
+
+    memory.clearFaults();
+
+    assertThat(checkpoint.get()).isTrue();
+    assertThat(store.hasFailed()).isFalse();
+    assertRecoveredLogCount(1);
+  }
+
+  @Test
+  void endsABlockedCheckpointForAShutdownWithoutALoss() throws Exception {
+    appendToNewLog(0, 500_000);
+    memory.setCapacityBytes(1);
+    FutureTask<Boolean> checkpoint = startBlockedCheckpoint();
+
+    disk.setBlocking(false);
+
+    assertThatThrownBy(checkpoint::get).hasMessageContaining("No space left");
+    memory.clearFaults();
+    assertRecoveredLogCount(1);
+  }
+
+  @Test
+  void retriesNoOtherError() throws IOException {
+    appendToNewLog(0, 10);
+    disk.setBlocking(true);
+    memory.failAfterOperations(0);
+
+    assertThatThrownBy(store::checkpoint).hasMessageContaining("Injected failure");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsNoMoreLogsThanItHasInodesFor(boolean measuresSpace) throws IOException {
+    int logCount = 0;
+    while (logCount < 200 && store.getSpace().allowsProduce(1)) {
+      appendToNewLog(logCount++, 10);
+      if (measuresSpace) {
+        store.checkSpace();
+      }
+    }
+    store.checkSpace();
+
+    assertThat(logCount).isBetween(30, 60);
+    assertThat(store.getSpace().getStatus().level()).isEqualTo(SpaceStatus.Level.FULL);
+    assertRecoveredLogCount(logCount);
+  }
+
+  private FutureTask<Boolean> startBlockedCheckpoint() {
+    disk.setBlocking(true);
+    var checkpoint =
+        new FutureTask<>(() -> {
+          store.checkpoint();
+          return true;
+        });
+    Thread thread = Thread.ofPlatform().daemon().start(checkpoint);
+    while (thread.isAlive() && thread.getState() != Thread.State.TIMED_WAITING) {
+      Thread.onSpinWait();
+    }
+    assertThat(checkpoint).isNotDone();
+    return checkpoint;
+  }
+
+  private void appendToNewLog(int partition, int sizeBytes) throws IOException {
+    var builder = new RecordBatchBuilder();
+    builder.append(0, null, ByteBuffer.allocate(sizeBytes));
+    store.create(ID, "events", partition).append(builder.build(0, 0));
+    store.commit();
+  }
+
+  private void fillVolume() throws IOException {
+    try (var file = memory.openForWrite(FOREIGN_FILE)) {
+      file.write(ByteBuffer.allocate((int) memory.getUsableBytes(DIRECTORY)), 0);
+    }
+  }
+
+  private void assertRecoveredLogCount(int expectedCount) throws IOException {
+    memory.losePower(new Random(1));
+    store = openStore();
+    assertThat(store.getDamage()).isEmpty();
+    assertThat(store.getLogs()).hasSize(expectedCount);
+    for (PartitionLog log : store.getLogs()) {
+      var batches = new ArrayList<ByteBuffer>();
+      log.forEachBatch(0, batches::add);
+      assertThat(batches).hasSize(1);
+    }
+  }
+
+  private LogStore openStore() throws IOException {
+    return LogStore.open(
+        disk,
+        new WitnessLocation.OtherDevice(DIRECTORY, Path.of("/witness")),
+        ID,
+        new StoreConfig(
+            1 << 20,
+            1 << 20,
+            1 << 22,
+            100,
+            1,
+            1,
+            false,
+            1,
+            1 << 20,
+            0,
+            SpaceStatus.AUTOMATIC_RESERVE,
+            new MemoryPool(1 << 22)));
+  }
+}
