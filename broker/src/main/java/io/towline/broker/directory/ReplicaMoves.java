@@ -1,5 +1,6 @@
 package io.towline.broker.directory;
 
+import io.towline.broker.partition.BatchChecksummer;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.ReplicaLog;
@@ -179,6 +180,8 @@ public final class ReplicaMoves {
       try {
         // A small log is copied before the next periodic measurement.
         move.target.getStore().getSpace().measure();
+        // A compaction that needs further checksums restarts the copy.
+        BatchChecksummer.saveChecksums(move.replica, move.source, move.target.get());
       } catch (IOException e) {
         abandonMove(move, e);
         return;
@@ -249,36 +252,12 @@ public final class ReplicaMoves {
         && move.replica.switchLog(move.target)) {
       move.source.get().setPolicy(LogPolicy.RETAIN_ALL);
       directories.countMove(move.source.getStore(), move.target.getStore());
-      finishSwitch(move);
+      finishWhenDurable(move, target.getRevision(), move.target.getStore().requestCheckpointSave());
     } else if (isCaughtUp) {
       copyChunkLater(move, progress);
     } else {
       diskExecutor.execute(() -> copyChunk(move, progress));
     }
-  }
-
-  /** The source must outlast the save of the checksums that only its producer state has. */
-  private void finishSwitch(Move move) {
-    PartitionLog target = move.target.get();
-    Revision switched = target.getRevision();
-    boolean hasUnsavedChecksums;
-    synchronized (move.replica) {
-      hasUnsavedChecksums = move.target.hasUnsavedChecksums();
-    }
-    if (!hasUnsavedChecksums) {
-      finishWhenDurable(move, switched, move.target.getStore().requestCheckpointSave());
-      return;
-    }
-    diskExecutor.execute(() -> {
-      try {
-        // The start state is in the write-ahead log, and must precede the flush of the tail.
-        move.target.getStore().commit();
-        target.getRecoveryFiles().saveStateDurably();
-        finishWhenDurable(move, switched, move.target.getStore().requestCheckpointSave());
-      } catch (IOException e) {
-        abandonMove(move, e);
-      }
-    });
   }
 
   private synchronized void finishWhenDurable(Move move, Revision switched, Future<Void> save) {

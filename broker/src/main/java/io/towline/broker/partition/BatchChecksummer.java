@@ -1,9 +1,11 @@
 package io.towline.broker.partition;
 
 import io.towline.broker.partition.leader.BatchComparator;
+import io.towline.broker.producer.ProducerChecksums;
 import io.towline.protocol.MalformedInputException;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordChecksum;
+import io.towline.storage.log.ChecksumFile;
 import io.towline.storage.log.PartitionLog;
 import java.io.IOException;
 import org.slf4j.Logger;
@@ -20,19 +22,18 @@ public final class BatchChecksummer {
   private BatchChecksummer() {}
 
   /**
-   * Reads the cached batches below {@code endOffset} that have no checksum, and returns whether it
-   * added any. It blocks, so the caller must not hold the replica's lock.
+   * Reads the cached batches below {@code endOffset} that have no checksum. It blocks, so the
+   * caller must not hold the replica's lock.
    */
-  public static boolean addChecksums(PartitionReplica replica, long endOffset) {
+  public static void addChecksums(PartitionReplica replica, long endOffset) {
     long[] offsets;
     synchronized (replica) {
       offsets = listMissingOffsets(replica.getReplicaLog(), endOffset);
     }
-    boolean hasAdded = false;
     Exception failure = null;
     for (long offset : offsets) {
       try {
-        hasAdded |= addChecksum(replica, offset);
+        addChecksum(replica, offset);
       } catch (IOException | MalformedInputException e) {
         failure = e;
       }
@@ -43,25 +44,39 @@ public final class BatchChecksummer {
           replica,
           failure.toString());
     }
-    return hasAdded;
+  }
+
+  /**
+   * Saves the checksums of {@code source}, a log of {@code replica}, in the directory of {@code
+   * target}. It blocks, so the caller must not hold the replica's lock.
+   */
+  public static void saveChecksums(PartitionReplica replica, ReplicaLog source, PartitionLog target)
+      throws IOException {
+    long[] values;
+    synchronized (replica) {
+      values = ProducerChecksums.encodeChecksums(source.getProducers(), source.get());
+    }
+    if (values.length > 0) {
+      new ChecksumFile(target).writeValues(values);
+    }
   }
 
   /** Requires the replica's lock. */
   static long[] listMissingOffsets(ReplicaLog log, long endOffset) {
-    return log.getProducers().listOffsetsWithoutChecksum(log.get().getStartOffset(), endOffset);
+    return ProducerChecksums.listMissingOffsets(
+        log.getProducers(), log.get().getStartOffset(), endOffset);
   }
 
-  private static boolean addChecksum(PartitionReplica replica, long offset) throws IOException {
+  private static void addChecksum(PartitionReplica replica, long offset) throws IOException {
     PartitionLog log = replica.getLog();
     RecordBatch batch =
         BatchComparator.findCompleteBatch(log.read(offset, Long.MAX_VALUE, 1, true), offset);
     if (batch == null) {
-      return false;
+      return;
     }
     long checksum = RecordChecksum.computeChecksum(batch, batch.recordCount());
     synchronized (replica) {
       replica.getReplicaLog().getProducers().addChecksum(batch, checksum);
     }
-    return true;
   }
 }

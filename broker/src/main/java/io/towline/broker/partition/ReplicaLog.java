@@ -199,15 +199,6 @@ public final class ReplicaLog {
     return producers;
   }
 
-  /**
-   * Whether the producer state has checksums of compacted batches that are in no file, as after a
-   * move or a truncation. No replay can restore them.
-   */
-  public boolean hasUnsavedChecksums() {
-    return !log.getRecoveryFiles().hasSavedState()
-        && producers.hasChecksumFrom(log.getStartOffset());
-  }
-
   public long getLastStableOffset() {
     return Math.max(
         log.getLogStartOffset(),

@@ -6,6 +6,7 @@ import io.towline.storage.log.FollowerOffsets;
 import io.towline.storage.log.LogStateProvider;
 import io.towline.storage.log.StateSnapshot;
 import io.towline.storage.log.TransactionOutcomes;
+import java.io.IOException;
 import java.util.Map;
 
 /** Gives the store the state of {@code log}, under the lock of {@code replica}. */
@@ -19,8 +20,9 @@ record ReplicaStateProvider(ReplicaLog log, PartitionReplica replica) implements
   }
 
   @Override
-  public boolean prepareCompaction() {
-    return BatchChecksummer.addChecksums(replica, log.get().getHighWatermark());
+  public void prepareCompaction() throws IOException {
+    BatchChecksummer.addChecksums(replica, log.get().getHighWatermark());
+    BatchChecksummer.saveChecksums(replica, log, log.get());
   }
 
   @Override

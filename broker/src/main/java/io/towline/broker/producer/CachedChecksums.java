@@ -44,16 +44,6 @@ final class CachedChecksums {
     }
   }
 
-  /** Whether a batch from {@code startOffset} on has a checksum. */
-  static boolean hasChecksumFrom(long[] checksums, long startOffset) {
-    for (int pairIndex = 0; pairIndex < checksums.length; pairIndex += 2) {
-      if (checksums[pairIndex] >= startOffset) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   /** Returns {@code checksums} unchanged if {@code stored} has one, or is no longer cached. */
   static long[] addChecksum(long[] checksums, long[] batches, RecordBatch stored, long checksum) {
     int index = CachedBatches.findBatchAt(batches, stored.baseOffset());

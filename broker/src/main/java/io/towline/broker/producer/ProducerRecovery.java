@@ -38,20 +38,21 @@ public final class ProducerRecovery {
           states.getTransactions().trimEnding(log.getHighWatermark(), MAX_ENDING_COUNT);
         });
     restoreChecksums(log, states);
+    ProducerChecksums.restoreSavedChecksums(states, log);
     return states;
   }
 
   /** A snapshot from before a deletion lacks the checksums that the start state has received. */
   private static void restoreChecksums(PartitionLog log, ProducerStates states) throws IOException {
     long startOffset = log.getStartOffset();
-    if (states.listOffsetsWithoutChecksum(0, startOffset).length == 0) {
+    if (ProducerChecksums.listMissingOffsets(states, 0, startOffset).length == 0) {
       return;
     }
     Optional<StateSnapshot> saved = log.getStartState().loadFile();
     if (saved.isPresent()) {
       var deleted = new ProducerStates(ProducerSnapshots.createStartStatePool());
       ProducerSnapshots.decode(ByteBuffer.wrap(saved.get().bytes()), startOffset, deleted);
-      states.addChecksums(deleted);
+      ProducerChecksums.adoptChecksums(states, deleted);
     }
   }
 

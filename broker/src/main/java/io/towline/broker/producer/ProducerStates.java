@@ -11,7 +11,6 @@ import io.towline.storage.batch.SequenceRun;
 import io.towline.storage.log.PartitionLog;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -288,32 +287,6 @@ public final class ProducerStates {
     return expired;
   }
 
-  /** Returns the sorted base offsets of such cached batches, in the given range. */
-  public long[] listOffsetsWithoutChecksum(long startOffset, long endOffset) {
-    var offsets = new LongArrayList();
-    forEachEntry(
-        (entry, _) -> entry.collectOffsetsWithoutChecksum(startOffset, endOffset, offsets));
-    return offsets.longStream().sorted().toArray();
-  }
-
-  /** Whether a cached batch from {@code startOffset} on has a checksum. */
-  public boolean hasChecksumFrom(long startOffset) {
-    return entries.values().stream()
-        .anyMatch(entry -> CachedChecksums.hasChecksumFrom(entry.getChecksums(), startOffset));
-  }
-
-  /** Adopts the checksums of {@code earlier}, an earlier state of the same log. */
-  void addChecksums(ProducerStates earlier) {
-    earlier.entries.forEach((id, saved) -> {
-      ProducerEntry entry = entries.get(id);
-      if (entry != null && entry.getEpoch() == saved.getEpoch()) {
-        entry.setChecksums(
-            CachedChecksums.joinChecksums(entry.getChecksums(), saved.getChecksums()));
-      }
-    });
-    recountBytes();
-  }
-
   /** Keeps the {@code checksum} of {@code stored} for as long as that batch is cached. */
   public void addChecksum(RecordBatch stored, long checksum) {
     ProducerEntry entry = entries.get(stored.producerId());
@@ -499,7 +472,7 @@ public final class ProducerStates {
     return true;
   }
 
-  private void recountBytes() {
+  void recountBytes() {
     reserveBytes(
         entries.values().stream().mapToLong(ProducerEntry::estimateBytes).sum()
             + getExpiredBytes()

@@ -175,7 +175,8 @@ final class TieredRetention {
     if (offset <= log.getStartOffset()) {
       return completedFuture(null);
     }
-    return AsyncLoop.submitCall(() -> BatchChecksummer.addChecksums(replica, offset), diskExecutor)
+    return CompletableFuture.runAsync(
+            () -> BatchChecksummer.addChecksums(replica, offset), diskExecutor)
         .thenCompose(_ -> producers.readOpenTransactions(RemoteView.of(catalog, log), offset))
         .thenAccept(open -> {
           synchronized (replica) {

@@ -8,8 +8,10 @@ import io.towline.broker.client.ClientProfile;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.record.RecordBatchBuilder;
+import io.towline.storage.log.PartitionLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -136,11 +138,26 @@ class RetryComparisonTest {
     truncateSecondBrokerAfterCompaction();
     cluster.getBroker(2).dropsDiskTasks = false;
     crashAndElectSecondBroker();
-    ErrorCode error = produce(createBatch(2, 0, "new"));
+    assertRetriesAreIdentified(cluster.getBroker(2), /* isReadable= */ false);
+  }
 
-    // Expected to fail: journal/bugs/transactions/T-048-reused-cached-sequence.md
-    assertThatThrownBy(() -> assertThat(error).isNotEqualTo(ErrorCode.NONE))
-        .isInstanceOf(AssertionError.class);
+  @Test
+  void comparesWithACompactedBatchAfterACrashThatTearsTheSavedState() throws IOException {
+    cluster.setTopicConfig("cleanup.policy", "compact");
+    writeBatches();
+    ScriptedBroker second = cluster.getBroker(2);
+    compactLog(second);
+    PartitionLog log = second.getReplica(0).getLog();
+    log.getRecoveryFiles().markStateOutdated();
+    second.getReplica(0).getStore().checkpoint();
+    Path stateFile = log.getDirectory().resolve("towline-state");
+    second.disk.flipBit(stateFile, 100);
+    try (var file = second.disk.openForWrite(stateFile)) {
+      file.sync();
+    }
+
+    crashAndElectSecondBroker();
+    assertRetriesAreIdentified(second, /* isReadable= */ false);
   }
 
   @ParameterizedTest

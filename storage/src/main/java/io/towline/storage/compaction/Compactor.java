@@ -98,9 +98,7 @@ public final class Compactor {
     // This moves the recovery point past the cleanable range, so no replay starts inside it.
     log.flushSegments();
     boolean removesTombstones = haveTombstonesExpired();
-    if (log.getStateProvider().prepareCompaction()) {
-      log.getRecoveryFiles().saveStateDurably();
-    }
+    log.getStateProvider().prepareCompaction();
     Map<Long, SequenceRun> sequenceRuns = log.getStateProvider().getSequenceRuns();
     var markers =
         new MarkerFilter(

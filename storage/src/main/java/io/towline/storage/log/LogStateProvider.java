@@ -2,6 +2,7 @@ package io.towline.storage.log;
 
 import io.towline.storage.batch.AbortedTransactions;
 import io.towline.storage.batch.SequenceRun;
+import java.io.IOException;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -19,13 +20,8 @@ public interface LogStateProvider {
     return null;
   }
 
-  /**
-   * Adds to the state what it needs of the committed records before a pass removes them. Returns
-   * whether the state has changed.
-   */
-  default boolean prepareCompaction() {
-    return false;
-  }
+  /** Durably saves what the state needs of the committed records, before a pass removes them. */
+  default void prepareCompaction() throws IOException {}
 
   /** Returns the known producers, by id. */
   default Map<Long, SequenceRun> getSequenceRuns() {

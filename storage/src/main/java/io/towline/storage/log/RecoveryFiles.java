@@ -8,7 +8,6 @@ import io.towline.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +27,6 @@ public final class RecoveryFiles {
       LogFlusher.@Nullable Changes changes,
       @Nullable StateSnapshot state,
       long removalVersion,
-      long durableSaveCount,
       boolean hasLoggedFile) {
     public boolean hasWrites() {
       return hasLoggedFile || (changes != null && !changes.writes().isEmpty());
@@ -51,9 +49,6 @@ public final class RecoveryFiles {
   private long savedEndOffset = -1;
 
   private boolean mustDeleteState;
-
-  /** A checkpoint that began before such a save has an earlier state, and must not replace it. */
-  private final AtomicLong durableSaveCount = new AtomicLong();
 
   // Guarded by the log's writeLock.
   private boolean isCheckpointing;
@@ -86,13 +81,6 @@ public final class RecoveryFiles {
       savedStartOffset = log.getStartOffset();
       // Without this, a log that is restarted often would never reach the threshold.
       nextStateBytes = Math.max(1, MIN_REPLAY_BYTES - log.getSizeBytes());
-    }
-  }
-
-  /** Whether a state has been saved or loaded, and no removal has invalidated it. */
-  public boolean hasSavedState() {
-    synchronized (log) {
-      return savedEndOffset >= 0;
     }
   }
 
@@ -136,7 +124,6 @@ public final class RecoveryFiles {
 
   /** Writes the segments without a sync. The caller syncs the volume and completes the result. */
   public PendingCheckpoint beginCheckpoint() throws IOException {
-    long saveCount = durableSaveCount.get();
     long removalVersion;
     boolean isStateDue;
     synchronized (log) {
@@ -158,8 +145,7 @@ public final class RecoveryFiles {
       }
       boolean hasStartState = changes != null && log.getStartState().writeFile();
       boolean hasPrefix = changes != null && log.getRemotePrefix().writeFile();
-      return new PendingCheckpoint(
-          log, changes, state, removalVersion, saveCount, hasStartState || hasPrefix);
+      return new PendingCheckpoint(log, changes, state, removalVersion, hasStartState || hasPrefix);
     } finally {
       isCheckpointing = false;
       log.writeLock.unlock();
@@ -180,46 +166,8 @@ public final class RecoveryFiles {
         log.writer.markSynced(write);
       }
       saveIndexes();
-      if (checkpoint.state != null && checkpoint.durableSaveCount == durableSaveCount.get()) {
+      if (checkpoint.state != null) {
         saveState(checkpoint.state, checkpoint.removalVersion);
-      }
-    } finally {
-      log.writeLock.unlock();
-    }
-  }
-
-  /**
-   * Saves and syncs the state now, because a replay will no longer be able to restore it. Calls are
-   * serialized, so that no earlier state replaces a later one.
-   */
-  public synchronized void saveStateDurably() throws IOException {
-    boolean needsRetry;
-    do {
-      needsRetry = !trySaveStateDurably();
-    } while (needsRetry);
-  }
-
-  /** Returns false if a concurrent removal has prevented the save. */
-  private boolean trySaveStateDurably() throws IOException {
-    markStateOutdated();
-    long removalVersion;
-    synchronized (log) {
-      removalVersion = log.lastRemovalVersion;
-    }
-    StateSnapshot state = log.getStateProvider().createSnapshot();
-    log.flushSegments();
-    log.writeLock.lock();
-    try {
-      if (state == null || log.isDetached()) {
-        return true;
-      }
-      if (saveState(state, removalVersion)) {
-        durableSaveCount.incrementAndGet();
-        StateFile.syncFile(log);
-        return true;
-      }
-      synchronized (log) {
-        return log.lastRemovalVersion == removalVersion;
       }
     } finally {
       log.writeLock.unlock();
@@ -259,8 +207,8 @@ public final class RecoveryFiles {
     return !segment.needsSync() && segment.isIndexOutdated();
   }
 
-  /** Returns false if a removal has invalidated {@code state}. */
-  private boolean saveState(StateSnapshot state, long removalVersion) throws IOException {
+  /** Does nothing if a removal has invalidated {@code state}. */
+  private void saveState(StateSnapshot state, long removalVersion) throws IOException {
     int epoch;
     synchronized (log) {
       epoch =
@@ -269,13 +217,12 @@ public final class RecoveryFiles {
               : log.getEpochs().getEpochAt(state.endOffset() - 1);
       if (log.lastRemovalVersion != removalVersion
           || (epoch == EpochCache.NO_EPOCH && state.endOffset() != log.getStartOffset())) {
-        return false;
+        return;
       }
       savedStartOffset = log.getStartOffset();
       savedEndOffset = state.endOffset();
       nextStateBytes = log.appendedBytes + Math.max(MIN_REPLAY_BYTES, state.bytes().length);
     }
     StateFile.write(log.files.getDisk(), log.directory, state, epoch);
-    return true;
   }
 }

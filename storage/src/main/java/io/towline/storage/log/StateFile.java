@@ -4,7 +4,6 @@ import io.towline.protocol.WireReader;
 import io.towline.storage.EpochCache;
 import io.towline.storage.disk.ChecksummedFile;
 import io.towline.storage.disk.Disk;
-import io.towline.storage.disk.DiskFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -59,14 +58,6 @@ public final class StateFile {
     }
     deleteFile(log);
     return Optional.empty();
-  }
-
-  static void syncFile(Log log) throws IOException {
-    Disk disk = log.files.getDisk();
-    try (DiskFile file = disk.openForWrite(log.directory.resolve(NAME))) {
-      file.sync();
-    }
-    disk.syncDirectory(log.directory);
   }
 
   static void deleteFile(Log log) throws IOException {

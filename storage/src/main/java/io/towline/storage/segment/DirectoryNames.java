@@ -19,7 +19,8 @@ public final class DirectoryNames {
 
   /** The files that Towline derives from a partition's log, which go stale under stock. */
   public static final Pattern TOWLINE_FILE_NAME =
-      Pattern.compile("towline-((converted-)?start-)?state|\\d{20}\\.towline-index");
+      Pattern.compile(
+          "towline-((converted-)?start-)?state|towline-checksums(\\.tmp)?|\\d{20}\\.towline-index");
 
   /** Stock also removes a directory with this suffix. */
   private static final String DELETED_SUFFIX = "-towline-delete";

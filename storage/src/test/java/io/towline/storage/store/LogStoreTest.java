@@ -145,30 +145,6 @@ class LogStoreTest {
   }
 
   @Test
-  void savesTheStateDurablyDespiteAConcurrentPrefixDeletion() throws IOException {
-    try (LogStore store = TestLogs.openStore(root, 1)) {
-      PartitionLog log = store.create(TestLogs.TOPIC_ID, "events", 0);
-      TestLogs.startEpoch(log, 3);
-      TestLogs.append(log, 0, "a=1");
-      TestLogs.append(log, 0, "a=2");
-      log.setHighWatermark(2);
-      log.setStateProvider(
-          new LogStateProvider() {
-            @Override
-            public StateSnapshot createSnapshot() {
-              // Only the first call removes a record.
-              log.deletePrefix(1);
-              return new StateSnapshot(log.getEndOffset(), new byte[] {9});
-            }
-          });
-
-      log.getRecoveryFiles().saveStateDurably();
-
-      assertThat(log.getRecoveryFiles().hasSavedState()).isTrue();
-    }
-  }
-
-  @Test
   void appliesRetentionToWholeSegmentsBelowTheHighWatermark() throws IOException {
     try (LogStore store = TestLogs.openStore(root, 1)) {
       PartitionLog log = store.create(TestLogs.TOPIC_ID, "events", 0);

@@ -21,7 +21,6 @@ import io.towline.storage.batch.FillerBatches;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.RemotePrefix;
 import io.towline.storage.stock.StockProducers;
-import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -370,9 +369,6 @@ public final class LogReplicator {
     long endOffset = log.getEndOffset();
     log.setHighWatermark(Math.min(log.getHighWatermark(), endOffset));
     getProducers().truncate(endOffset);
-    if (replicaLog.hasUnsavedChecksums()) {
-      broker.getDiskExecutor().getExecutor(replicaLog.getStore()).execute(this::saveProducerState);
-    }
     LOG.info(
         "Truncated {} from offset {} to {}: the leader's epoch {} ends at {}",
         replicaLog,
@@ -381,16 +377,6 @@ public final class LogReplicator {
         leaderEnd.epoch(),
         leaderEnd.endOffset());
     return true;
-  }
-
-  /** Blocks, so the caller must not hold the replica's lock. */
-  private void saveProducerState() {
-    try {
-      log.getRecoveryFiles().saveStateDurably();
-    } catch (IOException e) {
-      LOG.warn(
-          "Cannot save the producer state of {} after a truncation: {}", replicaLog, e.toString());
-    }
   }
 
   private boolean tryTruncate(long offset, Executor diskExecutor) {
