@@ -7,6 +7,7 @@ import io.towline.config.resource.MemoryPool;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.storage.log.PartitionLog;
+import io.towline.storage.recovery.StartUpSpace;
 import io.towline.storage.space.RetryingDisk;
 import io.towline.storage.space.SpaceStatus;
 import io.towline.storage.store.LogStore;
@@ -107,6 +108,41 @@ class FullVolumeTest {
     assertThat(logCount).isBetween(30, 60);
     assertThat(store.getSpace().getStatus().level()).isEqualTo(SpaceStatus.Level.FULL);
     assertRecoveredLogCount(logCount);
+  }
+
+  @Test
+  void startsFromItsSpareInodesAfterAnotherProgramHasTakenTheRest() throws IOException {
+    appendToNewLog(0, 10);
+    appendToNewLog(1, 10);
+    memory.setInodeCapacity(1_000);
+    takeAllInodes(/* measuresSpace= */ true);
+    memory.killProcess();
+
+    StartUpSpace.reclaimIfFull(memory, DIRECTORY);
+
+    assertRecoveredLogCount(2);
+  }
+
+  // Expected to fail: journal/bugs/storage/D-652-no-free-inodes.md
+  @Test
+  void startsAfterAnotherProgramHasTakenAllInodesAtOnce() throws IOException {
+    appendToNewLog(0, 10);
+    takeAllInodes(/* measuresSpace= */ false);
+    memory.killProcess();
+
+    StartUpSpace.reclaimIfFull(memory, DIRECTORY);
+
+    assertThatThrownBy(this::openStore).hasMessageContaining("No space left");
+  }
+
+  private void takeAllInodes(boolean measuresSpace) throws IOException {
+    for (int index = 0; memory.getInodeCounts(DIRECTORY).freeCount() > 0; index++) {
+      memory.createDirectory(Path.of("/foreign-" + index));
+      if (measuresSpace) {
+        store.checkSpace();
+      }
+    }
+    memory.syncDirectory(DIRECTORY.getRoot());
   }
 
   private FutureTask<Boolean> startBlockedCheckpoint() {

@@ -4,6 +4,7 @@ import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.InodeCounts;
 import io.towline.storage.space.BallastFile;
 import io.towline.storage.space.SpaceStatus;
+import io.towline.storage.space.SpareInodes;
 import io.towline.storage.wal.WalReader;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,8 +15,6 @@ import org.slf4j.LoggerFactory;
 /** Frees space for the start of a broker whose file system is full. */
 public final class StartUpSpace {
   private static final Logger LOG = LoggerFactory.getLogger(StartUpSpace.class);
-
-  private static final int MIN_FREE_INODE_COUNT = 16;
 
   private StartUpSpace() {}
 
@@ -31,11 +30,12 @@ public final class StartUpSpace {
             SpaceStatus.AUTOMATIC_RESERVE, disk.getTotalBytes(directory));
     var ballast = new BallastFile(disk, directory);
     InodeCounts inodes = disk.getInodeCounts(directory);
-    boolean lacksInodes = inodes.totalCount() > 0 && inodes.freeCount() < MIN_FREE_INODE_COUNT;
+    boolean lacksInodes = inodes.totalCount() > 0 && inodes.freeCount() < SpareInodes.COUNT;
     if (usableBytes >= Math.max(reserveBytes / 2, ballast.readSizeBytes()) && !lacksInodes) {
       return;
     }
     ballast.delete();
+    new SpareInodes(disk, directory).deleteFiles();
     // After a kill, the checkpoint's rename may be visible but not durable.
     disk.syncDirectory(directory);
     Optional<Checkpoint> checkpoint = Checkpoint.read(disk, directory);

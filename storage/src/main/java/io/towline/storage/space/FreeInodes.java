@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The reserve of a data directory's inodes. A log's files appear after its records are
@@ -13,6 +15,8 @@ import java.util.function.LongSupplier;
  * measures, and any may read.
  */
 final class FreeInodes {
+  private static final Logger LOG = LoggerFactory.getLogger(FreeInodes.class);
+
   /** The segment and its index, and for a log's first one the directory and its two files. */
   private static final int INODES_PER_SEGMENT = 5;
 
@@ -63,6 +67,22 @@ final class FreeInodes {
     boolean isFull =
         reserveCount > 0 && freeCount - INODES_PER_SEGMENT < reserveCount + marginCount;
     last = new Measurement(freeCount, reserveCount, countedSegments, isFull);
+  }
+
+  /** Keeps {@code spares} only near the reserve, and takes none of the last inodes for them. */
+  void adjustSpares(SpareInodes spares) {
+    Measurement current = last;
+    try {
+      if (current.freeCount >= 3 * current.reserveCount) {
+        spares.deleteFiles();
+      } else if (current.freeCount < 2 * current.reserveCount
+          && current.freeCount > Math.max(2 * SpareInodes.COUNT, current.reserveCount / 2)) {
+        spares.createFiles();
+      }
+    } catch (IOException e) {
+      // Another program has taken the inodes since the measurement, and no record is affected.
+      LOG.warn("Cannot adjust the ballast files in {}: {}", spares.directory(), e.toString());
+    }
   }
 
   String describeCounts() {

@@ -123,6 +123,7 @@ public final class FreeSpace {
   /** Gives the ballast file the size for the last measurement. */
   public void adjustBallast(long replayBytes) throws IOException {
     ballast.adjustSize(last.status, replayBytes);
+    inodes.adjustSpares(new SpareInodes(disk, directory));
   }
 
   /** Precedes a commit after which a recovery would replay {@code replayBytes}. */

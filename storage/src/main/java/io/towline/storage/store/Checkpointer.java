@@ -6,6 +6,7 @@ import io.towline.storage.disk.Volume;
 import io.towline.storage.log.LogCheckpoint;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.recovery.Checkpoint;
+import io.towline.storage.space.SpaceStatus;
 import io.towline.storage.wal.LogIdentity;
 import io.towline.storage.wal.WalPosition;
 import io.towline.storage.wal.WriteAheadLog;
@@ -93,8 +94,13 @@ final class Checkpointer {
   /** Syncs the segments or only saves the file, if either is due. */
   synchronized void runMaintenance() throws IOException {
     long nowNanos = System.nanoTime();
+    // A full directory writes its segments before another program takes the rest of the reserve.
+    long intervalNanos =
+        store.space.getStatus().level() == SpaceStatus.Level.FULL
+            ? SAVE_INTERVAL_NANOS
+            : CHECKPOINT_INTERVAL_NANOS;
     if (wal.getSizeBytes() >= store.checkpointBytes
-        || (wal.getSizeBytes() > 0 && nowNanos - checkpointNanos >= CHECKPOINT_INTERVAL_NANOS)) {
+        || (wal.getSizeBytes() > 0 && nowNanos - checkpointNanos >= intervalNanos)) {
       checkpoint();
     } else if (isStale && nowNanos - saveNanos >= SAVE_INTERVAL_NANOS) {
       saveFile(false);
