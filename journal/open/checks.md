@@ -8,7 +8,6 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 | C-2 | The "Nul character" failure, and one failure of `./build verify` on 2 cores | [No cause found](../bugs/testing/C-002-nul-character.md) |
 | U-7 | Under stock 4.0.2 controllers and faults, DeleteTopics of an existing topic once got UNKNOWN_TOPIC_OR_PARTITION | [Not reproduced](../checks/release-0.4.0-retest.md); probably a resend |
 | D-48 | In random swaps with 0.2.0, leaders forgot deleted open transactions and refused their retries | Resembles the known issue; not traced |
-| T-72 | `DeletedProducers` may use 64 MB for each conversion thread outside the memory budget | By reading; not run |
 | R-62 | Once after a heal, a former leader's Metadata returned to its earlier leader epoch for 0.1 s | No client failed; not traced |
 
 `RandomFaultTest` runs no transactions with stock brokers, because of T-36.
@@ -47,7 +46,6 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 
 - [Q-643](../bugs/quorum/Q-643-zone-loss-at-scale.md): the duration of a zone's failover, stop and return at 1,008 brokers, and a suspicion at the start of an overload. Both depend on real processors.
 - [R-660](../bugs/replication/R-660-uneven-leaders-after-failover.md): uneven leader traffic after a failover during a rebalance, which was not traced.
-- [D-652](../bugs/storage/D-652-no-free-inodes.md): a volume without free inodes. The simulated disk has no such limit.
 - [D-661](../bugs/storage/D-661-one-directory-delays-others.md): the threads that timestamp searches, DeleteRecords and DescribeLogDirs share.
 - [R-653](../bugs/replication/R-653-balancer-sums-directories.md) has no test for two directories on one volume.
 

@@ -78,3 +78,11 @@ Sarama's records that differ only in headers also equal its retry. Expected to f
 - **Fix:** it repeats the save until no removal intervenes, or the log is detached.
 - **Test:** `LogStoreTest.savesTheStateDurablyDespiteAConcurrentPrefixDeletion`.
 - **Cost:** one more snapshot and flush for each such removal. The number of attempts has no bound.
+
+## A file of their own
+
+- **Cause of the last three:** the checksums of compacted batches were only in the saved producer state, which is a cache: a truncation deletes it, a move leaves it behind, and a checkpoint overwrites it in place.
+- **Fix:** `towline-checksums` has them, and is replaced atomically before a compaction pass and before a move's copy. It names each batch by offset and leader epoch, so no truncation or deletion invalidates it or its save.
+  `saveStateDurably`, its unbounded repetition, and the saves after a truncation and a move are gone. That closes both open items above.
+- **Tests:** `RetryComparisonTest.comparesWithACompactedBatchAfterACrashDuringItsTruncation` and `.comparesWithACompactedBatchAfterACrashThatTearsTheSavedState`. The test of the repetition went with it.
+- **Cost:** a new file of 32 bytes for each checksum, two syncs for a pass that changes it, and one `stat` for each log at start-up.

@@ -51,3 +51,10 @@ That was a regression against 0.3.0, and a loss, so it is undone below.
 
 **Still open:** without a checksum, that client's retry still gets UNKNOWN_SERVER_ERROR. kafkajs reuses the sequence after every failed send, so a confirmation would lose any other records.
 Expected to fail: `RetryComparisonTest.storesOtherRecordsOfKafkajsAfterARefusalOfTheirSequence`.
+
+## The conversion's memory
+
+- **Found by:** reading. Each of a conversion's eight threads could hold two states of 32 MiB outside the memory budget.
+- **Fix:** `DeletedProducers.createFactory` divides the producer state's pool, which is empty until the recovery, among those threads.
+- **Cost:** a smaller heap evicts more producers of deleted batches, which [T-21](T-021-evicted-producer-retry.md) then covers.
+- **Test:** `DeletedProducersTest`.

@@ -35,10 +35,10 @@ For a batch of 150 records and 16.6 KB, the checksum took this CPU time in µs. 
 | After a cached batch is deleted | Built in 0.4.0, with a reader that kept descriptors of removed segments. A crash before its reads lost the checksums ([T-48](../../bugs/transactions/T-048-reused-cached-sequence.md#a-crash-after-a-deletion)) |
 | **On a disk thread, before a cached batch is deleted or compacted** | Chosen. Appends and replication compute nothing, because an active producer's batches leave the cache first. Only the deletion waits |
 
-`RecordDeleter` advances the start offset once `BatchChecksummer` has read the batches, so one entry of the write-ahead log has the checksums and precedes the removal. A compaction reads them and syncs the producer state before its pass.
+`RecordDeleter` advances the start offset once `BatchChecksummer` has read the batches, so one entry of the write-ahead log has the checksums and precedes the removal. A compaction reads them and saves them in `towline-checksums` before its pass.
 A checksum takes 16 bytes, in row -10 of the producer state, which 0.3.0 ignores. The start state carries it to new replicas.
 
-A replica has no checksum if it copied the batch after its compaction, if stock or 0.3.0 deleted the batch, or if a power loss tore the producer state's file after the compaction.
+A replica has no checksum if it copied the batch after its compaction, or if stock or 0.3.0 deleted the batch.
 
 The comparison now runs only when the classifier asks for it. That removes a lock acquisition and a CRC32C of all records from each append of other clients than Java and librdkafka.
 Those two now pay one comparison for each retry, without a disk thread if the stored batch is in memory and identical.

@@ -38,7 +38,7 @@ final class LocalDirectories {
             config,
             identities,
             budget,
-            () -> new DeletedProducers(System.currentTimeMillis()),
+            DeletedProducers.createFactory(config, budget),
             (path, error) -> LOG.error("Log directory {} is offline: {}", path, error.toString()));
     var opened = new ArrayList<DataDirectory>();
     identities.forEach((path, identity) ->

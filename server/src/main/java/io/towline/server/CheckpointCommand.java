@@ -88,13 +88,14 @@ public final class CheckpointCommand implements Callable<Integer> {
         }
       }
       if (!identities.isEmpty()) {
+        var budget = ResourceBudget.createForProcess();
         Map<Uuid, LogStore> stores =
             LogStores.acquireAll(
                 LocalDisk.INSTANCE,
                 config,
                 identities,
-                ResourceBudget.createForProcess(),
-                () -> new DeletedProducers(System.currentTimeMillis()),
+                budget,
+                DeletedProducers.createFactory(config, budget),
                 (path, error) -> failures.add(path + ": " + Failures.describeFailure(error)));
         removeDuplicateLogs(stores);
         runOptionalStep(REWRITE_WARNING, () -> rewriteSegments(config, stores.values()));

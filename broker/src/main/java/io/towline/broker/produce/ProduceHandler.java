@@ -168,7 +168,9 @@ public final class ProduceHandler {
     private void checkSpace() {
       int newLogCount = 0;
       for (Append append : appends) {
-        if (append.target == null || append.validBatch == null || append.validationFailure != null) {
+        if (append.target == null
+            || append.validBatch == null
+            || append.validationFailure != null) {
           continue;
         }
         newLogCount += append.target.getLog().getEndOffset() == 0 ? 1 : 0;

@@ -66,7 +66,7 @@ public final class ProducerSnapshots {
   /** The epoch, the next sequence and the written count. */
   private static final int UNUSED_FIELD_BYTES = Short.BYTES + 2 * Integer.BYTES;
 
-  private static final int MAX_START_STATE_BYTES = 32 << 20;
+  static final int MAX_START_STATE_BYTES = 32 << 20;
 
   private ProducerSnapshots() {}
 
