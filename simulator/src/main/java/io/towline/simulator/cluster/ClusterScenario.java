@@ -159,7 +159,7 @@ public final class ClusterScenario implements Scenario {
             Long.toString(scheduler.drawLogUniform(200, 3_000)));
       }
       if (hasBalancer) {
-        settings.put(BalanceSettings.ENABLE_AT_BOOTSTRAP.name(), "true");
+
         settings.put(
             BalanceSettings.ABSENCE_TIMEOUT_MS.name(),
             Long.toString(scheduler.drawLogUniform(500, 4_000)));

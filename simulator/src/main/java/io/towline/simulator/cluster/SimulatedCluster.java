@@ -6,7 +6,6 @@ import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
-import io.towline.controller.balance.BalanceSettings;
 import io.towline.metadata.Broker;
 import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
@@ -179,8 +178,7 @@ final class SimulatedCluster {
   }
 
   Config createConfig(QuorumNode node) {
-    return new Config("simulation", Map.of(BalanceSettings.ENABLE_AT_BOOTSTRAP.name(), "false"))
-        .withOverrides(settings)
+    return new Config("simulation", settings)
         .withOverrides(Map.of(NodeSettings.NODE_ID.name(), Integer.toString(node.getId())))
         .withOverrides(hasRacks ? Map.of("broker.rack", RackFaults.getRack(node)) : Map.of());
   }
