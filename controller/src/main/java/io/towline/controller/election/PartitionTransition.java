@@ -137,6 +137,9 @@ public final class PartitionTransition {
     if (isIsrUnverified && !next.allowsLastLeader()) {
       next.isr = BrokerIds.NONE;
     }
+    if (hasStaleRemovals()) {
+      next.setAssignment(next.replicas, next.adding, BrokerIds.NONE);
+    }
     boolean isComplete = canCompleteReassignment();
     boolean isRemoval = isComplete && BrokerIds.contains(next.removing, current.leader());
     LeaderRelease release =
@@ -195,6 +198,22 @@ public final class PartitionTransition {
             : new UnlistedReplicas(unverifiedIds, ReplicaLists.subtract(eligibleIds, next.elr)),
         choice.getDeferredIds(),
         choice.isLeaderRetained() ? release : LeaderRelease.ALLOWED);
+  }
+
+  /**
+   * A reassignment lists the replicas that it removes last. If a new target removes none, a stock
+   * controller retains the earlier list, but orders the replicas as that target does.
+   */
+  private boolean hasStaleRemovals() {
+    if (next.adding.length > 0) {
+      for (int brokerId : next.removing) {
+        if (BrokerIds.indexOf(next.replicas, brokerId)
+            < next.replicas.length - next.removing.length) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private boolean canCompleteReassignment() {

@@ -90,8 +90,14 @@ public record Reassignments(ElectionRules rules, AutomaticMinIsr automaticMinIsr
     if (!partition.isReassigning()) {
       throw new ApiException(ErrorCode.NO_REASSIGNMENT_IN_PROGRESS);
     }
+    if (isBeingCancelled(partition)) {
+      throw new ApiException(
+          ErrorCode.NO_REASSIGNMENT_IN_PROGRESS,
+          "The reassignment is cancelled, and replica %d leaves once all others are in sync."
+              .formatted(partition.replicas()[0]));
+    }
     if (awaitsOnlyHandover(partition)) {
-      // Otherwise a repeated cancellation would revert the first one and keep the added leader.
+      // Release 0.4.0 does not mark a cancellation, which a repeated one would otherwise revert.
       throw new ApiException(
           ErrorCode.NO_REASSIGNMENT_IN_PROGRESS,
           "The target replicas are in sync, and leader %d is completing the reassignment."
@@ -123,7 +129,7 @@ public record Reassignments(ElectionRules rules, AutomaticMinIsr automaticMinIsr
             changes,
             entry,
             new PartitionEvent.Assign(
-                ReplicaLists.union(replicas, leaderIds),
+                ReplicaLists.union(leaderIds, replicas),
                 BrokerIds.NONE,
                 leaderIds,
                 ReplicaLists.union(isr, leaderIds),
@@ -142,6 +148,14 @@ public record Reassignments(ElectionRules rules, AutomaticMinIsr automaticMinIsr
         entry,
         new PartitionEvent.Assign(
             replicas, BrokerIds.NONE, BrokerIds.NONE, isr, Election.CONFIGURED));
+  }
+
+  /**
+   * A cancellation lists the added leader first, and a requested removal lists its replica last.
+   */
+  private static boolean isBeingCancelled(Partition partition) {
+    return partition.addingReplicas().length == 0
+        && Arrays.equals(partition.removingReplicas(), new int[] {partition.replicas()[0]});
   }
 
   /** Returns whether only the leader's removal remains, which stock would have completed. */

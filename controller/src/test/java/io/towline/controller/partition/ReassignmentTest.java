@@ -2,7 +2,6 @@ package io.towline.controller.partition;
 
 import static io.towline.controller.ControllerFixture.getDirectoryId;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.controller.ControllerFixture;
 import io.towline.metadata.ConfigResource;
@@ -17,6 +16,7 @@ import io.towline.protocol.metadata.ConfigRecord;
 import io.towline.protocol.metadata.PartitionChangeRecordBuilder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -255,7 +255,7 @@ class ReassignmentTest {
     controller.electLeader(0, "a");
     assertThat(send(true, null)).isEqualTo(ErrorCode.NONE);
     // A stock successor never completes while a replica is both adding and removing.
-    String expectedState = "replicas=[3, 1, 2, 4] adding=[] removing=[4] leader=4";
+    String expectedState = "replicas=[4, 3, 1, 2] adding=[] removing=[4] leader=4";
     assertThat(describePartition()).isEqualTo(expectedState);
     assertThat(send(true, null)).isEqualTo(ErrorCode.NO_REASSIGNMENT_IN_PROGRESS);
     assertThat(describePartition()).isEqualTo(expectedState);
@@ -264,7 +264,6 @@ class ReassignmentTest {
     assertThat(describePartition()).isEqualTo("replicas=[3, 1, 2] adding=[] removing=[] leader=3");
   }
 
-  // Expected to fail: journal/bugs/replication/R-009-acks-one-backlog.md
   @Test
   void repeatedCancellationAfterAnOriginalReplicaHasFailedKeepsTheFirst() {
     registerHandover(4);
@@ -274,11 +273,34 @@ class ReassignmentTest {
     assertThat(send(true, null)).isEqualTo(ErrorCode.NONE);
     controller.killBrokers(1);
 
-    send(true, null);
-    int[] removingIds = controller.getPartition("a").removingReplicas();
+    assertThat(send(true, null)).isEqualTo(ErrorCode.NO_REASSIGNMENT_IN_PROGRESS);
+    assertThat(controller.getPartition("a").removingReplicas()).containsExactly(4);
+  }
 
-    assertThatThrownBy(() -> assertThat(removingIds).containsExactly(4))
-        .isInstanceOf(AssertionError.class);
+  @Test
+  void cancelsARequestedRemovalOfTheLeaderAfterAReplicaHasFailed() {
+    registerHandover(1);
+    reassign(2, 3);
+    controller.killBrokers(2);
+
+    assertThat(send(true, null)).isEqualTo(ErrorCode.NONE);
+    assertThat(describePartition()).isEqualTo("replicas=[2, 3, 1] adding=[] removing=[] leader=1");
+  }
+
+  @Test
+  void retainsAReplicaThatAStockControllerStillListsAsRemoving() {
+    reassign(4, 2, 3);
+    // Stock's record for the new target [1, 2, 3, 4].
+    controller.startNewEpoch(
+        new PartitionChangeRecordBuilder()
+            .setTopicId(controller.getTopic("a").id())
+            .setPartitionId(0)
+            .setReplicas(new int[] {1, 2, 3, 4})
+            .setDirectories(Stream.of(1, 2, 3, 4).map(id -> getDirectoryId(id, 0)).toList())
+            .build());
+
+    assertThat(describePartition())
+        .isEqualTo("replicas=[1, 2, 3, 4] adding=[4] removing=[] leader=1");
   }
 
   @Test
