@@ -47,6 +47,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 
 - [The metadata path through real brokers](decisions/controller/admin-through-brokers.md)
 - [The balancer](decisions/controller/balancer.md)
+- [The balancer and a broker's volumes](decisions/controller/balancer-volumes.md)
 - [Config rules of three stock releases](decisions/controller/config-comparison.md)
 - [One admission rule](decisions/controller/controller-admission.md)
 - [Which brokers pace bulk writes](decisions/controller/slow-broker-pacing.md)

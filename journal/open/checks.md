@@ -47,7 +47,6 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 - [Q-643](../bugs/quorum/Q-643-zone-loss-at-scale.md): the duration of a zone's failover, stop and return at 1,008 brokers, and a suspicion at the start of an overload. Both depend on real processors.
 - [R-660](../bugs/replication/R-660-uneven-leaders-after-failover.md): uneven leader traffic after a failover during a rebalance, which was not traced.
 - [D-661](../bugs/storage/D-661-one-directory-delays-others.md): the threads that timestamp searches, DeleteRecords and DescribeLogDirs share.
-- [R-653](../bugs/replication/R-653-balancer-sums-directories.md) has no test for two directories on one volume.
 
 ## Known only by reading
 

@@ -71,6 +71,11 @@ public record Broker(
     return rack == null ? "" : rack;
   }
 
+  /** Returns whether all of its log directories are cordoned, so that it accepts no replica. */
+  public boolean isFullyCordoned() {
+    return cordonedLogDirs != null && !logDirs.isEmpty() && cordonedLogDirs.containsAll(logDirs);
+  }
+
   public @Nullable RegisteredEndpoint getEndpoint(String listenerName) {
     for (RegisteredEndpoint endpoint : endpoints) {
       if (endpoint.name().equals(listenerName)) {

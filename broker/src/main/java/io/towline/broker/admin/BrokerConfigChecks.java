@@ -151,10 +151,13 @@ final class BrokerConfigChecks {
   }
 
   private static void checkCordonedDirectories(Config next) {
-    List<String> directories =
-        NodeSettings.getLogDirectories(next).stream().map(Path::toString).toList();
+    List<Path> directories = NodeSettings.getLogDirectories(next);
     List<String> cordoned = next.get(LifecycleSettings.CORDONED_LOG_DIRS);
-    if (!cordoned.equals(List.of("*")) && !directories.containsAll(cordoned)) {
+    if (!cordoned.equals(List.of("*"))
+        && !cordoned.stream()
+            .allMatch(entry ->
+                directories.stream()
+                    .anyMatch(directory -> LifecycleSettings.namesDirectory(entry, directory)))) {
       throw next.createError(
           LifecycleSettings.CORDONED_LOG_DIRS, "expected * or entries of " + directories);
     }

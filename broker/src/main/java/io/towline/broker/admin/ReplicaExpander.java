@@ -14,6 +14,7 @@ import io.towline.metadata.Cluster;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
+import io.towline.metadata.config.BalanceStore;
 import io.towline.metadata.config.ExpandableTopics;
 import io.towline.network.Futures;
 import io.towline.protocol.ControllerResponse;
@@ -25,6 +26,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
@@ -80,15 +82,21 @@ final class ReplicaExpander implements AutoCloseable {
 
   private void expandTopics() {
     MetadataImage image = images.get();
-    List<Broker> brokers = image.getBrokers().stream().filter(Broker::isActive).toList();
+    Set<Integer> drainedIds = BalanceStore.listDrainedBrokerIds(image);
+    List<Broker> brokers =
+        image.getBrokers().stream()
+            .filter(broker ->
+                broker.isActive() && !broker.isFullyCordoned() && !drainedIds.contains(broker.id()))
+            .toList();
     var changes = new ArrayList<AlterPartitionReassignmentsRequest.Topic>();
     int remainingCount = MAX_PARTITIONS_PER_REQUEST;
-    for (Topic topic : brokers.size() > 1 ? listWatchedTopics(image) : List.<Topic>of()) {
+    for (Topic topic :
+        image.cluster().brokers().size() > 1 ? listWatchedTopics(image) : List.<Topic>of()) {
       List<AlterPartitionReassignmentsRequest.Partition> targets =
           IntStream.range(0, topic.partitionCount())
               .filter(index -> canExpand(topic.requirePartition(index), brokers))
               .limit(remainingCount)
-              .mapToObj(index -> chooseReplicas(topic, index, brokers))
+              .mapToObj(index -> chooseReplicas(image, topic, index, brokers))
               .toList();
       if (!targets.isEmpty()) {
         LOG.info(
@@ -140,7 +148,7 @@ final class ReplicaExpander implements AutoCloseable {
 
   /** Keeps every replica, and adds brokers in turn by {@code index}, from unused racks first. */
   private static AlterPartitionReassignmentsRequest.Partition chooseReplicas(
-      Topic topic, int index, List<Broker> brokers) {
+      MetadataImage image, Topic topic, int index, List<Broker> brokers) {
     Partition partition = topic.requirePartition(index);
     var replicas = new ArrayList<>(IntStream.of(partition.replicas()).boxed().toList());
     var candidates = new ArrayList<>(brokers);
@@ -148,7 +156,7 @@ final class ReplicaExpander implements AutoCloseable {
     Collections.rotate(candidates, index);
     while (replicas.size() < Cluster.SAFE_REPLICATION_FACTOR && !candidates.isEmpty()) {
       List<Broker> assigned =
-          brokers.stream().filter(broker -> replicas.contains(broker.id())).toList();
+          replicas.stream().flatMap(id -> Stream.ofNullable(image.getBroker(id))).toList();
       Broker next =
           candidates.stream()
               .filter(candidate ->

@@ -22,7 +22,6 @@ import io.towline.protocol.extension.HandoverApproval;
 import io.towline.protocol.extension.RegistrationOrder;
 import io.towline.protocol.extension.RelayClientId.Lane;
 import io.towline.storage.witness.WitnessLocation;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -461,10 +460,7 @@ public final class BrokerLifecycle {
           .filter(directory ->
               cordoned.contains("*")
                   || cordoned.stream()
-                      .anyMatch(path ->
-                          new File(path)
-                              .getAbsoluteFile()
-                              .equals(directory.getKey().toFile().getAbsoluteFile())))
+                      .anyMatch(path -> LifecycleSettings.namesDirectory(path, directory.getKey())))
           .map(Map.Entry::getValue)
           .toList();
     }

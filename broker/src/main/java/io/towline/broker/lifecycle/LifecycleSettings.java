@@ -1,6 +1,8 @@
 package io.towline.broker.lifecycle;
 
 import io.towline.config.Setting;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
 import java.util.List;
 
 /** The keys for a broker's registration, heartbeats and shutdown. */
@@ -32,4 +34,16 @@ public final class LifecycleSettings {
           "cordoned.log.dirs", "", "The log directories that get no new replicas, or * for all.");
 
   private LifecycleSettings() {}
+
+  /** Returns whether {@code entry} of {@link #CORDONED_LOG_DIRS} is a path of {@code directory}. */
+  public static boolean namesDirectory(String entry, Path directory) {
+    try {
+      return Path.of(entry)
+          .toAbsolutePath()
+          .normalize()
+          .equals(directory.toAbsolutePath().normalize());
+    } catch (InvalidPathException _) {
+      return false;
+    }
+  }
 }

@@ -39,6 +39,7 @@ public record BalanceCommandHandler(Balancer balancer)
       LOG.info("Accepted {} from {}", command, context.caller().principal());
       BalanceTerm term = balancer.getTerm(changes);
       term.updateDemand(changes);
+      term.resetBackoff(changes.getMonotonicMs());
       if (command instanceof BalanceCommand.Cancel) {
         term.cancelMoves(changes);
       }

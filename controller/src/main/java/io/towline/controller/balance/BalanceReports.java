@@ -85,6 +85,8 @@ final class BalanceReports {
   private static String describeWait(BalanceTerm term) {
     if (term.getActivity() != BalanceStatus.Activity.BLOCKED) {
       return "";
+    } else if (!term.scheduler.getStalledCounts().isEmpty()) {
+      return "Moves in progress wait for a broker that is down or full.";
     } else if (!term.getBlockedCounts().isEmpty()) {
       return "Some partitions lack a leader, an in-sync replica, or a destination with a suitable rack and enough free space.";
     } else if (!term.getDemand().stoppedIds().isEmpty()) {
@@ -92,7 +94,7 @@ final class BalanceReports {
           .formatted(
               term.getDemand().stoppedIds().stream().limit(MAX_LISTED_BROKER_COUNT).toList());
     }
-    return "Moves in progress wait for a broker that is down.";
+    return "";
   }
 
   private static BalanceStatus.Broker describeBroker(
@@ -108,8 +110,8 @@ final class BalanceReports {
             image.countPartitionsOfBroker(brokerId),
             totals.leaderCount()),
         load == null ? BrokerLoad.UNKNOWN : nowMs - load.timeMs(),
-        load == null ? BrokerLoad.UNKNOWN : load.totalBytes(),
-        load == null ? BrokerLoad.UNKNOWN : load.usableBytes(),
+        load == null ? BrokerLoad.UNKNOWN : load.volumes().getTotalBytes(),
+        load == null ? BrokerLoad.UNKNOWN : load.volumes().getUsableBytes(),
         totals.rackViolationCount(),
         Objects.requireNonNullElse(term.collector.findProblem(brokerId), ""));
   }

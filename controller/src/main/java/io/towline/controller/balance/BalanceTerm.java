@@ -19,6 +19,7 @@ import io.towline.protocol.extension.balance.MoveReason;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,6 +61,7 @@ final class BalanceTerm {
   private final BackgroundWork background;
   private final BrokerSignals signals;
   private final ImbalanceMonitor imbalance;
+  private final CompletedGoals completedGoals = new CompletedGoals();
   private final long maxDelayMs;
   private Demand demand = Demand.NONE;
   private long nextCheckMs;
@@ -94,7 +96,12 @@ final class BalanceTerm {
     signals = executor.signals();
     maxDelayMs = Math.ceilDiv(config.get(BalanceSettings.ABSENCE_TIMEOUT_MS), 4);
     var pacer = new MovePacer(config.get(BalanceSettings.MOVES_PER_BROKER), signals);
-    scheduler = new MoveScheduler(executor, pacer, changes.getImage());
+    scheduler =
+        new MoveScheduler(
+            executor,
+            pacer,
+            new SpaceBudget(config.get(BalanceSettings.MAX_DISK_PERCENT)),
+            changes.getImage());
     brokerRoles = new BrokerRoles(config.get(BalanceSettings.ABSENCE_TIMEOUT_MS), changes);
     imbalance = new ImbalanceMonitor(config.get(BalanceSettings.IMBALANCE_TIMEOUT_MS));
     nextCheckMs = changes.getMonotonicMs();
@@ -146,9 +153,12 @@ final class BalanceTerm {
     long nowMs = changes.getMonotonicMs();
     nextCheckMs = nowMs + capDelay(CHECK_INTERVAL_MS);
     brokerRoles.updateAbsences(changes);
-    if (!scheduler.isBusy()) {
-      Demand.removeCompletedGoals(changes);
-    }
+    // A command can replace a factor with the one that its topic has, which is then complete.
+    boolean isFactorReplaced =
+        !BalanceStore.listReplicationFactors(image)
+            .entrySet()
+            .containsAll(demand.replicationFactors().entrySet());
+    completedGoals.removeGoals(changes);
     Demand next = computeDemand(image, nowMs);
     boolean hasNewBroker = next.hasNewBroker(demand, image);
     if (BalanceStore.isEnabled(image)
@@ -160,11 +170,10 @@ final class BalanceTerm {
       imbalance.restartTimeouts();
       next = computeDemand(image, nowMs);
     }
-    if (hasNewBroker || next.outdatesPlanOf(demand)) {
+    if (hasNewBroker || isFactorReplaced || next.outdatesPlanOf(demand)) {
       discardPlan(nowMs);
     } else if (!next.roles().equals(demand.roles())) {
-      nextPlanMs = Math.min(nextPlanMs, nowMs + capDelay(SETTLING_TIME_MS));
-      retryDelayMs = 0;
+      resetBackoff(nowMs);
     }
     demand = next;
     overloadedIds = ImbalanceMonitor.listOverloadedIds(image, getAvailableLoads(next));
@@ -173,6 +182,12 @@ final class BalanceTerm {
     } else if (nowMs >= sampleEndMs) {
       collector.clear();
     }
+  }
+
+  /** Plans again soon, since the cause of an empty plan may be resolved. */
+  void resetBackoff(long nowMs) {
+    nextPlanMs = Math.min(nextPlanMs, nowMs + capDelay(SETTLING_TIME_MS));
+    retryDelayMs = 0;
   }
 
   void cancelMoves(ChangeSet changes) {
@@ -202,8 +217,13 @@ final class BalanceTerm {
     return demand;
   }
 
+  /** Returns the stalled moves and what the last plan could not move, which may overlap. */
   Map<MoveReason, Integer> getBlockedCounts() {
-    return blockedCounts;
+    var counts = new TreeMap<>(scheduler.getStalledCounts());
+    if (demand.hasWork()) {
+      blockedCounts.forEach((reason, count) -> counts.merge(reason, count, Math::max));
+    }
+    return counts;
   }
 
   long getElapsedMs() {

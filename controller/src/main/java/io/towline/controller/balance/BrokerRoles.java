@@ -1,7 +1,6 @@
 package io.towline.controller.balance;
 
 import io.towline.controller.operation.ChangeSet;
-import io.towline.controller.partition.ReplicaTargets;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.config.BalanceStore;
@@ -90,7 +89,7 @@ final class BrokerRoles {
     var roles = new TreeMap<Integer, BrokerRole>();
     for (int brokerId : brokerIds) {
       Broker broker = image.getBroker(brokerId);
-      boolean isCordoned = broker != null && ReplicaTargets.isFullyCordoned(broker);
+      boolean isCordoned = broker != null && broker.isFullyCordoned();
       BrokerRole role = BrokerRole.UNAVAILABLE;
       if (drainedIds.contains(brokerId) || (repairs && isCordoned)) {
         role = BrokerRole.DRAINING;

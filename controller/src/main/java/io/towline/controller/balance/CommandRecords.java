@@ -3,7 +3,6 @@ package io.towline.controller.balance;
 import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.operation.Lookups;
 import io.towline.controller.partition.ElectionRules;
-import io.towline.controller.partition.ReplicaTargets;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Topic;
 import io.towline.metadata.config.BalanceStore;
@@ -116,8 +115,7 @@ record CommandRecords(ElectionRules rules) {
         .cluster()
         .brokers()
         .streamValues()
-        .filter(
-            broker -> !drainedIds.contains(broker.id()) && !ReplicaTargets.isFullyCordoned(broker))
+        .filter(broker -> !drainedIds.contains(broker.id()) && !broker.isFullyCordoned())
         .count();
   }
 }

@@ -4,12 +4,10 @@ import io.towline.config.Config;
 import io.towline.controller.balance.load.BrokerLoad;
 import io.towline.controller.balance.plan.PlanInput;
 import io.towline.controller.balance.plan.PlanInput.Goal;
-import io.towline.controller.operation.ChangeSet;
 import io.towline.controller.partition.PartitionSettings;
 import io.towline.metadata.Broker;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataView;
-import io.towline.metadata.Topic;
 import io.towline.metadata.config.BalanceStore;
 import io.towline.metadata.config.BalanceStore.Run;
 import io.towline.protocol.Uuid;
@@ -76,7 +74,7 @@ record Demand(
         stoppedIds.add(brokerId);
       } else if (isRepairing
           && load != null
-          && load.getHeadroomBytes(PlanInput.getFillingPercent(maxDiskPercent)) < 0) {
+          && PlanInput.listOverflowingVolumes(load, maxDiskPercent).length > 0) {
         fillingIds.add(brokerId);
       }
     });
@@ -89,28 +87,6 @@ record Demand(
         evacuatedBrokerIds,
         fillingIds,
         stoppedIds);
-  }
-
-  /** Removes the factors that topics have reached, and the drains of brokers that are gone. */
-  static void removeCompletedGoals(ChangeSet changes) {
-    MetadataView image = changes.getImage();
-    BalanceStore.listReplicationFactors(image)
-        .forEach((topicId, factor) -> {
-          Topic topic = image.getTopic(topicId);
-          if (topic == null
-              || topic
-                  .partitions()
-                  .streamValues()
-                  .allMatch(partition ->
-                      partition.replicas().length == factor && !partition.isReassigning())) {
-            changes.append(BalanceStore.createFactorRecord(topicId, null));
-          }
-        });
-    for (int brokerId : BalanceStore.listDrainedBrokerIds(image)) {
-      if (image.getBroker(brokerId) == null && image.countPartitionsOfBroker(brokerId) == 0) {
-        changes.append(BalanceStore.createDrainRecord(brokerId, false));
-      }
-    }
   }
 
   boolean needsRepair() {
@@ -163,7 +139,7 @@ record Demand(
     return run != previous.run
         || isRepairing != previous.isRepairing
         || isBalancing() != previous.isBalancing()
-        || !replicationFactors.equals(previous.replicationFactors)
+        || !previous.replicationFactors.entrySet().containsAll(replicationFactors.entrySet())
         || !previous.fillingIds.containsAll(fillingIds)
         || hasNewEvacuation(previous)
         || previous.evacuatedBrokerIds.stream()

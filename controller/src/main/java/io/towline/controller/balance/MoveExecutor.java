@@ -33,7 +33,7 @@ record MoveExecutor(Reassignments reassignments, BrokerSignals signals) {
   /** The state of a move that has started. */
   enum State {
     COPYING,
-    /** It waits for a broker that is down, and uses no bandwidth. */
+    /** It waits for a broker that is down or full, and uses no bandwidth. */
     STALLED,
     /**
      * It waits for a lost or draining broker, is a handover with a lagging replica, or only
@@ -54,14 +54,18 @@ record MoveExecutor(Reassignments reassignments, BrokerSignals signals) {
   /** Returns whether {@code move} still obeys the rules under which it was planned. */
   boolean isValid(
       MetadataView image, Move move, Partition partition, Map<Integer, BrokerRole> roles) {
-    if (partition.isReassigning() || !Arrays.equals(partition.replicas(), move.source())) {
+    // Only a repair gives a running move another target.
+    if (!Arrays.equals(Reassignments.getTarget(partition), move.source())
+        || (partition.isReassigning()
+            && (move.reason() == MoveReason.BALANCE
+                || !Move.isOwned(image, move.topicId(), move.index(), partition)))) {
       return false;
     }
     for (int brokerId : move.listAddedReplicas()) {
       Broker broker = image.getBroker(brokerId);
       if (broker == null
           || !broker.isActive()
-          || ReplicaTargets.isFullyCordoned(broker)
+          || broker.isFullyCordoned()
           || roles.get(brokerId) != BrokerRole.AVAILABLE) {
         return false;
       }
@@ -109,8 +113,8 @@ record MoveExecutor(Reassignments reassignments, BrokerSignals signals) {
       }
       return null;
     }
-    int firstId =
-        BrokerIds.contains(move.target(), move.source()[0]) ? move.source()[0] : partition.leader();
+    int[] source = Move.listEstablishedReplicas(partition);
+    int firstId = BrokerIds.contains(move.target(), source[0]) ? source[0] : partition.leader();
     int[] target =
         BrokerIds.contains(move.target(), partition.leader())
             ? moveToFront(move.target(), firstId)
@@ -119,8 +123,7 @@ record MoveExecutor(Reassignments reassignments, BrokerSignals signals) {
       return null;
     }
     var started =
-        new Move(
-            move.topicId(), move.index(), move.source(), target, move.sizeBytes(), move.reason());
+        new Move(move.topicId(), move.index(), source, target, move.sizeBytes(), move.reason());
     storeMove(changes, started);
     return started;
   }
@@ -181,7 +184,8 @@ record MoveExecutor(Reassignments reassignments, BrokerSignals signals) {
           || (isAdded && !isUp && broker != null && broker.isActive())) {
         return State.OBSOLETE;
       }
-      state = isUp ? state : State.STALLED;
+      state =
+          isUp && !reassignments.rules().isFull(image, partition, brokerId) ? state : State.STALLED;
     }
     return state;
   }

@@ -4,9 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.towline.controller.balance.load.BrokerLoad;
 import io.towline.controller.balance.plan.Move;
-import io.towline.controller.election.ReplicaLists;
 import io.towline.controller.operation.ChangeSet;
-import io.towline.metadata.BrokerIds;
 import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
 import io.towline.metadata.PartitionEntry;
@@ -40,8 +38,10 @@ final class MoveScheduler {
 
   private final MoveExecutor executor;
   private final MovePacer pacer;
+  private final SpaceBudget space;
   private final Map<MoveReason, ArrayDeque<Move>> queues = new EnumMap<>(MoveReason.class);
   private final Map<PartitionKey, Move> running = new LinkedHashMap<>();
+  private final Map<MoveReason, Integer> stalledCounts = new EnumMap<>(MoveReason.class);
   private int copyingCount;
   private long queuedBytes;
   private int completedCount;
@@ -50,17 +50,14 @@ final class MoveScheduler {
   private long lastChangeMs = Long.MIN_VALUE;
 
   /** Adopts the moves that an earlier controller has started. */
-  MoveScheduler(MoveExecutor executor, MovePacer pacer, MetadataView image) {
+  MoveScheduler(MoveExecutor executor, MovePacer pacer, SpaceBudget space, MetadataView image) {
     this.executor = executor;
     this.pacer = pacer;
+    this.space = space;
     for (BalanceStore.StoredMove stored : BalanceStore.listMoves(image)) {
       Partition partition =
           stored.index() < 0 ? null : image.getPartition(stored.topicId(), stored.index());
-      int[] source =
-          partition == null
-              ? stored.target()
-              : ReplicaLists.filter(
-                  partition.replicas(), id -> !BrokerIds.contains(partition.addingReplicas(), id));
+      int[] source = partition == null ? stored.target() : Move.listEstablishedReplicas(partition);
       MoveReason reason =
           Arrays.stream(MoveReason.values())
               .filter(candidate -> candidate.name().equals(stored.reason()))
@@ -108,6 +105,11 @@ final class MoveScheduler {
     return copyingCount > 0 || countQueuedMoves() > 0;
   }
 
+  /** Returns how many running moves can neither progress nor be reverted, by their reason. */
+  Map<MoveReason, Integer> getStalledCounts() {
+    return stalledCounts;
+  }
+
   int getCompletedCount() {
     return completedCount;
   }
@@ -129,6 +131,8 @@ final class MoveScheduler {
   /** Ends the moves that are over, and starts further ones. */
   void runStep(ChangeSet changes, Map<Integer, BrokerRole> roles, Map<Integer, BrokerLoad> loads) {
     pacer.beginStep(loads, changes.getMonotonicMs());
+    space.beginStep(loads);
+    stalledCounts.clear();
     copyingCount = 0;
     running.replaceAll(
         (_, move) -> move.sizeBytes() < 0 ? measureMove(changes.getImage(), move, loads) : move);
@@ -146,7 +150,8 @@ final class MoveScheduler {
           // The next plan replaces it.
           queuedBytes -= move.getCopiedBytes();
         } else if (MoveExecutor.isReady(changes.getImage(), move, entry.partition())
-            && pacer.hasCapacity(move, entry.partition())) {
+            && pacer.hasCapacity(move, entry.partition())
+            && space.hasSpace(move)) {
           queuedBytes -= move.getCopiedBytes();
           remainingStartCount--;
           startMove(changes, move, entry);
@@ -175,6 +180,7 @@ final class MoveScheduler {
 
   private void startMove(ChangeSet changes, Move move, PartitionEntry entry) {
     pacer.chargeMove(move, entry.partition());
+    space.chargeRunningMove(changes.getImage(), move);
     Move started = executor.startMove(changes, move, entry);
     if (started != null) {
       running.put(new PartitionKey(move.topicId(), move.index()), started);
@@ -189,20 +195,40 @@ final class MoveScheduler {
   private boolean checkMoveProgress(ChangeSet changes, Move move, Map<Integer, BrokerRole> roles) {
     return switch (executor.getState(changes.getImage(), move, roles)) {
       case COPYING -> {
+        if (space.willOverflow(changes.getImage(), move) && tryRevert(changes, move)) {
+          yield true;
+        }
         copyingCount++;
+        space.chargeRunningMove(changes.getImage(), move);
         pacer.chargeMove(
             move, requireNonNull(changes.getImage().getPartition(move.topicId(), move.index())));
         yield false;
       }
-      case STALLED -> false;
-      case OBSOLETE -> tryRevert(changes, move);
+      case STALLED ->
+          space.willOverflow(changes.getImage(), move)
+              ? revertOrCount(changes, move)
+              : countStalledMove(move);
+      case OBSOLETE -> revertOrCount(changes, move);
       case COMPLETED -> {
+        space.chargeCompletedMove(changes.getImage(), move);
         completedCount++;
         completedBytes += move.getCopiedBytes();
         yield endMove(changes, move, /* isReplaced= */ false);
       }
       case REPLACED -> endMove(changes, move, /* isReplaced= */ true);
     };
+  }
+
+  private boolean revertOrCount(ChangeSet changes, Move move) {
+    return tryRevert(changes, move) || countStalledMove(move);
+  }
+
+  /** Returns false, since {@code move} has not ended. */
+  private boolean countStalledMove(Move move) {
+    // The count of the reason DISK is one of brokers.
+    stalledCounts.merge(
+        move.reason() == MoveReason.DISK ? MoveReason.BALANCE : move.reason(), 1, Integer::sum);
+    return false;
   }
 
   private boolean tryRevert(ChangeSet changes, Move move) {

@@ -5,8 +5,6 @@ import io.towline.metadata.BrokerIds;
 import io.towline.metadata.MetadataView;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
-import io.towline.protocol.Uuid;
-import java.util.List;
 
 /** The rules for a broker that is to receive a new replica. */
 public final class ReplicaTargets {
@@ -15,14 +13,6 @@ public final class ReplicaTargets {
   public static boolean isActive(MetadataView image, int brokerId) {
     Broker broker = image.getBroker(brokerId);
     return broker != null && broker.isActive();
-  }
-
-  public static boolean isFullyCordoned(Broker broker) {
-    List<Uuid> cordoned = broker.cordonedLogDirs();
-    return cordoned != null
-        && !cordoned.isEmpty()
-        && !broker.logDirs().isEmpty()
-        && cordoned.containsAll(broker.logDirs());
   }
 
   /**
@@ -38,7 +28,7 @@ public final class ReplicaTargets {
       if (broker == null) {
         throw createError("names broker %d, which is not registered".formatted(brokerId));
       }
-      if (isFullyCordoned(broker)) {
+      if (broker.isFullyCordoned()) {
         throw createError(
             "names broker %d, whose log directories are all cordoned".formatted(brokerId));
       }

@@ -43,7 +43,7 @@ final class NewPartitions {
     image = changes.getImage();
     var candidates = new ArrayList<ReplicaPlacer.Candidate>();
     for (Broker broker : image.cluster().brokers()) {
-      if (!ReplicaTargets.isFullyCordoned(broker)) {
+      if (!broker.isFullyCordoned()) {
         candidates.add(new ReplicaPlacer.Candidate(broker.id(), broker.rack(), !broker.isActive()));
       }
     }

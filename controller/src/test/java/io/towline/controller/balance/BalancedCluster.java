@@ -11,6 +11,7 @@ import io.towline.metadata.feature.MetadataVersion;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.extension.IncarnationIds;
+import io.towline.protocol.extension.RegistrationOrder;
 import io.towline.protocol.extension.balance.BalanceCommand;
 import io.towline.protocol.extension.balance.BalanceRequests;
 import io.towline.protocol.extension.balance.BalanceRequests.Query;
@@ -68,6 +69,8 @@ final class BalancedCluster {
           controller
               .beginRegistration(brokerId)
               .setIncarnationId(generateIncarnationId())
+              .setPreviousBrokerEpoch(
+                  RegistrationOrder.encodeObservedEpoch(controller.getImage().endOffset()))
               .setRack("rack-" + brokerId % 3)
               .build());
       liveIds.add(brokerId);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.towline.metadata.PartitionEntry;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.extension.BrokerCondition;
 import io.towline.protocol.extension.balance.BalanceCommand;
 import io.towline.protocol.extension.balance.BalanceStatus.Activity;
 import java.util.Arrays;
@@ -66,6 +67,42 @@ class SkewedTrafficTest {
     cluster.killBrokers(9);
     expectedIds.remove(9);
     finishStep("lose");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void evensOutTrafficAfterANewBrokerAndTheControllerRestart(int seed) {
+    random = new SplittableRandom(seed);
+    cluster.initialSizeBytes = 0;
+    cluster.byteRates = this::drawByteRate;
+    cluster.usesLeases = true;
+    IntStream.range(0, 12)
+        .forEach(id -> cluster.controller.conditions.put(id, BrokerCondition.NORMAL));
+    cluster.startBrokers(0, 9).createTopic("skewed", PARTITION_COUNT, 3);
+    recordsPerSecond = 100_000;
+    cluster.runFor(5_000);
+    recordsPerSecond = 2_000;
+    cluster.runFor(random.nextInt(10_000, 90_000));
+
+    cluster.startBrokers(9, 12);
+    expectedIds.addAll(cluster.liveIds);
+    runWithSlowCopies(random.nextInt(6_000, 20_000));
+    cluster.killBrokers(9);
+    runWithSlowCopies(random.nextInt(10_000));
+    cluster.controller.startNewEpoch();
+    runWithSlowCopies(random.nextInt(10_000));
+    cluster.startBrokers(9, 10);
+    cluster.isCatchingUp = true;
+    // The broker gets its leaderships back in rounds, whatever the balancer does.
+    cluster.runFor(30_000);
+    finishStep("restart");
+  }
+
+  private void runWithSlowCopies(int durationMs) {
+    for (long endMs = cluster.elapsedMs + durationMs; cluster.elapsedMs < endMs; ) {
+      cluster.isCatchingUp = random.nextBoolean();
+      cluster.runFor(1_000);
+    }
   }
 
   private void finishStep(String name) {

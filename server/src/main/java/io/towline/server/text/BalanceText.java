@@ -114,11 +114,12 @@ public final class BalanceText {
                       case REPLICATION_FACTOR ->
                           " cannot get the replication factor. Each needs a leader, and enough running brokers with free space.";
                       case DRAIN ->
-                          " cannot be drained. Each needs a leader, and another running broker with free space that keeps it in as many racks.";
+                          " cannot be drained. Each needs a leader, its other replicas in sync, and another running broker with free space that keeps it in as many racks.";
                       case DISK ->
                           " cannot free disk space. Add a broker or a disk, or shorten the retention.";
                       case RACK -> " cannot be spread over more racks. Start or add brokers there.";
-                      case BALANCE -> " cannot be balanced now.";
+                      case BALANCE ->
+                          " cannot be balanced now. Start the brokers that are down, and free their disks.";
                     }));
     return lines;
   }

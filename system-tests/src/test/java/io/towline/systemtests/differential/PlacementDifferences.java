@@ -1,6 +1,5 @@
 package io.towline.systemtests.differential;
 
-import io.towline.controller.partition.ReplicaTargets;
 import io.towline.metadata.Broker;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.topic.CreatePartitionsResponse;
@@ -52,9 +51,7 @@ final class PlacementDifferences {
 
   private static short mapError(ComparedStep step, short stockError, IntSupplier factor) {
     List<Broker> candidates =
-        step.before.getBrokers().stream()
-            .filter(broker -> !ReplicaTargets.isFullyCordoned(broker))
-            .toList();
+        step.before.getBrokers().stream().filter(broker -> !broker.isFullyCordoned()).toList();
     return stockError == ErrorCode.INVALID_REPLICATION_FACTOR.code()
             && candidates.stream().noneMatch(Broker::isActive)
             && factor.getAsInt() >= 1

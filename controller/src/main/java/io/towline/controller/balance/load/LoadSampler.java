@@ -7,7 +7,7 @@ import io.towline.metadata.BrokerIds;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
-import io.towline.protocol.ErrorCode;
+import io.towline.protocol.extension.IncarnationIds;
 import io.towline.protocol.message.data.DescribeLogDirsResponse;
 import io.towline.protocol.message.data.DescribeLogDirsResponse.Directory;
 import java.util.ArrayList;
@@ -59,7 +59,7 @@ final class LoadSampler {
     }
   }
 
-  private record Replica(long key, Partition partition, long sizeBytes) {}
+  private record Replica(long key, Partition partition, long sizeBytes, int volumeIndex) {}
 
   private LoadSampler() {}
 
@@ -69,28 +69,29 @@ final class LoadSampler {
       DescribeLogDirsResponse response,
       long timeMs,
       History history) {
-    List<Replica> replicas = listReplicas(image, brokerId, response);
+    Broker broker = image.getBroker(brokerId);
+    var volumes =
+        new Volumes(
+            response, broker != null && IncarnationIds.isFromTowline(broker.incarnationId()));
+    List<Replica> replicas = listReplicas(image, brokerId, response, volumes);
     long[] keys = replicas.stream().mapToLong(Replica::key).toArray();
     long[] sizesBytes = replicas.stream().mapToLong(Replica::sizeBytes).toArray();
+    short[] volumeIndexes = new short[keys.length];
     float[] rates = new float[keys.length];
     float[] observedSeconds = new float[keys.length];
     for (int index = 0; index < keys.length; index++) {
       Rate rate = computeRate(replicas.get(index), brokerId, timeMs, history);
+      volumeIndexes[index] = (short) replicas.get(index).volumeIndex();
       rates[index] = rate.bytesPerSecond();
       observedSeconds[index] = rate.observedSeconds();
     }
-    List<Directory> usable =
-        response.results().stream()
-            .filter(directory -> directory.errorCode() == ErrorCode.NONE.code())
-            .filter(directory -> !directory.isCordoned() && directory.totalBytes() > 0)
-            .toList();
     return new BrokerLoad(
         timeMs,
-        usable.isEmpty() ? UNKNOWN : usable.stream().mapToLong(Directory::totalBytes).sum(),
-        usable.isEmpty() ? UNKNOWN : usable.stream().mapToLong(Directory::usableBytes).sum(),
+        volumes,
         sumTotals(image, brokerId, replicas, rates),
         keys,
         sizesBytes,
+        volumeIndexes,
         rates,
         observedSeconds);
   }
@@ -160,9 +161,10 @@ final class LoadSampler {
   }
 
   private static List<Replica> listReplicas(
-      MetadataImage image, int brokerId, DescribeLogDirsResponse response) {
+      MetadataImage image, int brokerId, DescribeLogDirsResponse response, Volumes volumes) {
     var replicas = new ArrayList<Replica>();
     for (Directory directory : response.results()) {
+      int volumeIndex = volumes.findIndex(directory.logDir());
       for (DescribeLogDirsResponse.Topic logs : directory.topics()) {
         Topic topic = image.getTopic(logs.name());
         for (DescribeLogDirsResponse.Partition log : logs.partitions()) {
@@ -176,7 +178,8 @@ final class LoadSampler {
                 new Replica(
                     BrokerLoad.createKey(topic, index),
                     partition,
-                    Math.max(0, log.partitionSize())));
+                    Math.max(0, log.partitionSize()),
+                    volumeIndex));
           }
         }
       }

@@ -34,10 +34,13 @@ final class BrokerNode {
   final IntArrayList partitions = new IntArrayList();
 
   /** The bytes that balancing may copy here. Space that the plan frees does not count. */
-  long headroomBytes;
+  long headroomBytes = Long.MAX_VALUE / 4;
 
   /** What a drain or a rebuild may copy here beyond {@link #headroomBytes}. */
   long reserveBytes;
+
+  /** The number of volumes that share both amounts equally. */
+  int volumeCount = 1;
 
   private final long[] loads = new long[METRIC_COUNT];
   private final double[] targets = new double[METRIC_COUNT];
@@ -55,6 +58,12 @@ final class BrokerNode {
 
   boolean isAvailable() {
     return role == BrokerRole.AVAILABLE;
+  }
+
+  /** Returns whether a replica of {@code sizeBytes} fits on whichever volume receives it. */
+  boolean hasSpace(long sizeBytes, boolean usesReserve) {
+    return sizeBytes
+        <= Math.floorDiv(headroomBytes + (usesReserve ? reserveBytes : 0), volumeCount);
   }
 
   long getLoad(Metric metric) {

@@ -1,6 +1,7 @@
 package io.towline.controller.balance.plan;
 
 import io.towline.controller.balance.load.BrokerLoad;
+import io.towline.controller.balance.load.Volumes;
 import io.towline.metadata.Broker;
 import io.towline.protocol.extension.IncarnationIds;
 import io.towline.protocol.extension.balance.BrokerRole;
@@ -40,12 +41,9 @@ final class BrokerTable {
               IncarnationIds.isFromTowline(broker.incarnationId()),
               input.exemptBrokerIds().contains(broker.id()));
       BrokerLoad load = input.loads().get(broker.id());
-      int percent = input.maxDiskPercent();
-      node.headroomBytes = load == null ? Long.MAX_VALUE / 4 : load.getHeadroomBytes(percent);
-      node.reserveBytes =
-          load == null
-              ? 0
-              : load.getHeadroomBytes(PlanInput.getEvacuationPercent(percent)) - node.headroomBytes;
+      if (load != null) {
+        setSpace(node, load.volumes(), input.maxDiskPercent());
+      }
       addNode(node);
     }
     rackSizes = new int[rackIndexes.size()];
@@ -62,6 +60,15 @@ final class BrokerTable {
   BrokerNode getOrAddNode(int brokerId) {
     BrokerNode node = nodesById.get(brokerId);
     return node == null ? addUnregistered(brokerId, unregisteredRole) : node;
+  }
+
+  /** A broker spreads replicas by their count, so the fullest volume limits every other one. */
+  private static void setSpace(BrokerNode node, Volumes volumes, int percent) {
+    node.volumeCount = volumes.countCandidates();
+    node.headroomBytes = node.volumeCount * volumes.getMinHeadroomBytes(percent);
+    node.reserveBytes =
+        node.volumeCount * volumes.getMinHeadroomBytes(PlanInput.getEvacuationPercent(percent))
+            - node.headroomBytes;
   }
 
   private BrokerNode addUnregistered(int brokerId, BrokerRole role) {

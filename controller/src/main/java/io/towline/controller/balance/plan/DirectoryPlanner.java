@@ -1,14 +1,16 @@
 package io.towline.controller.balance.plan;
 
-import io.towline.controller.balance.load.BrokerLoad;
+import io.towline.controller.balance.load.Volumes;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.data.DescribeLogDirsResponse;
 import io.towline.protocol.message.data.DescribeLogDirsResponse.Directory;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -51,22 +53,27 @@ public final class DirectoryPlanner {
     ToDoubleFunction<Directory> getExcess =
         directory -> sumBytes(directory) - usage * directory.totalBytes();
 
+    var volumes = new Volumes(response, /* isTowline= */ false);
+    ToLongFunction<Directory> getHeadroom =
+        directory -> getHeadroom(volumes, directory, maxDiskPercent);
     int fillingPercent = PlanInput.getFillingPercent(maxDiskPercent);
-    Directory fullest =
+    List<Directory> filling =
         directories.stream()
-            .min(Comparator.comparingLong(directory -> getHeadroom(directory, fillingPercent)))
-            .orElseThrow();
-    if (getHeadroom(fullest, fillingPercent) < 0) {
-      Directory emptiest =
-          open.stream()
-              .max(Comparator.comparingLong(directory -> getHeadroom(directory, maxDiskPercent)))
-              .orElseThrow();
+            .filter(directory -> getHeadroom(volumes, directory, fillingPercent) < 0)
+            .sorted(Comparator.comparingLong(getHeadroom))
+            .toList();
+    if (!filling.isEmpty()) {
+      Directory emptiest = Collections.max(open, Comparator.comparingLong(getHeadroom));
       // The replica that comes closest to the excess.
-      long excessBytes = -getHeadroom(fullest, maxDiskPercent);
-      return streamMoves(fullest, emptiest, maxDiskPercent, /* isRepair= */ true)
-          .min(Comparator.comparingLong(move -> Math.abs(move.sizeBytes() - excessBytes)));
+      return filling.stream()
+          .flatMap(source ->
+              streamMoves(source, emptiest, getHeadroom.applyAsLong(emptiest), /* isRepair= */ true)
+                  .min(
+                      Comparator.comparingLong(
+                          move -> Math.abs(move.sizeBytes() + getHeadroom.applyAsLong(source))))
+                  .stream())
+          .findFirst();
     }
-
     Directory source = open.stream().max(Comparator.comparingDouble(getExcess)).orElseThrow();
     Directory destination = open.stream().min(Comparator.comparingDouble(getExcess)).orElseThrow();
     double excess = getExcess.applyAsDouble(source);
@@ -78,7 +85,8 @@ public final class DirectoryPlanner {
     }
     // A move of half the difference is best, and one of the whole would only reverse it.
     double difference = excess + deficit;
-    return streamMoves(source, destination, maxDiskPercent, /* isRepair= */ false)
+    return streamMoves(
+            source, destination, getHeadroom.applyAsLong(destination), /* isRepair= */ false)
         .filter(move ->
             move.sizeBytes() < difference - margin / 2
                 && !isManual.test(move.topicName(), move.index()))
@@ -92,8 +100,7 @@ public final class DirectoryPlanner {
   }
 
   private static Stream<DirectoryMove> streamMoves(
-      Directory source, Directory destination, int maxDiskPercent, boolean isRepair) {
-    long maxSizeBytes = getHeadroom(destination, maxDiskPercent);
+      Directory source, Directory destination, long maxSizeBytes, boolean isRepair) {
     return source.topics().stream()
         .flatMap(topic ->
             topic.partitions().stream()
@@ -107,9 +114,8 @@ public final class DirectoryPlanner {
                         isRepair)));
   }
 
-  private static long getHeadroom(Directory directory, int percent) {
-    return BrokerLoad.computeHeadroomBytes(
-        directory.totalBytes(), directory.usableBytes(), sumBytes(directory), percent);
+  private static long getHeadroom(Volumes volumes, Directory directory, int percent) {
+    return volumes.getHeadroomBytes(volumes.findIndex(directory.logDir()), percent);
   }
 
   private static long sumBytes(Directory directory) {

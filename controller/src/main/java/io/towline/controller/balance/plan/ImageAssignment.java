@@ -1,9 +1,12 @@
 package io.towline.controller.balance.plan;
 
+import io.towline.controller.partition.Reassignments;
 import io.towline.metadata.BrokerIds;
+import io.towline.metadata.MetadataView;
 import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -27,6 +30,9 @@ final class ImageAssignment {
   /** See {@link Placement#frozen}. */
   final BitSet frozen = new BitSet();
 
+  /** See {@link Placement#retargeted}. */
+  final BitSet retargeted = new BitSet();
+
   /** See {@link Placement#pinned}. */
   final BitSet pinned = new BitSet();
 
@@ -45,6 +51,10 @@ final class ImageAssignment {
       for (int index = 0; index < topic.partitionCount(); index++, position++) {
         Partition partition = topic.requirePartition(index);
         addReplicas(position, partition);
+        if (frozen.get(position) && needsNewTarget(input.image(), topic, index, partition)) {
+          frozen.clear(position);
+          retargeted.set(position);
+        }
         leaderIds[position] = partition.leader();
         int replicaCount = partition.replicas().length;
         firstSlots[position + 1] =
@@ -57,6 +67,13 @@ final class ImageAssignment {
         }
       }
     }
+  }
+
+  private boolean needsNewTarget(MetadataView image, Topic topic, int index, Partition partition) {
+    return partition.hasLeader()
+        && Arrays.stream(Reassignments.getTarget(partition))
+            .anyMatch(id -> !partition.isInIsr(id) && brokers.getOrAddNode(id).role.isEvacuated())
+        && Move.isOwned(image, topic.id(), index, partition);
   }
 
   private void addReplicas(int position, Partition partition) {

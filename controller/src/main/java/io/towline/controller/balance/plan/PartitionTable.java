@@ -75,6 +75,11 @@ final class PartitionTable {
     return positions[number] - firstPositions[topicIndexes[positions[number]]];
   }
 
+  /** Returns the partition's key in a {@link BrokerLoad}. */
+  long getKey(int number) {
+    return BrokerLoad.createKey(getTopic(number), getIndex(number));
+  }
+
   Partition getPartition(int number) {
     return getTopic(number).requirePartition(getIndex(number));
   }

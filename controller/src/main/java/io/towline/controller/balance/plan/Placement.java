@@ -15,10 +15,19 @@ final class Placement {
   final PartitionTable partitions;
   final BrokerTable brokers;
 
-  /** Partitions without a leader or with a reassignment, which nothing moves. */
+  /**
+   * Partitions without a leader or with a reassignment that is not {@link #retargeted}, which
+   * nothing moves.
+   */
   final BitSet frozen = new BitSet();
 
-  /** Partitions that balancing does not move: frozen, manual, or with an absent replica. */
+  /** Partitions whose move waits for a lost or draining broker, and needs another target. */
+  final BitSet retargeted = new BitSet();
+
+  /**
+   * Partitions that balancing does not move: reassigning, leaderless, manual, or with an absent
+   * replica.
+   */
   final BitSet pinned = new BitSet();
 
   private final int[] firstSlots;
@@ -74,6 +83,9 @@ final class Placement {
     }
     if (assignment.pinned.get(partitions.positions[number])) {
       pinned.set(number);
+    }
+    if (assignment.retargeted.get(partitions.positions[number])) {
+      retargeted.set(number);
     }
     if (assignment.frozen.get(partitions.positions[number])) {
       frozen.set(number);

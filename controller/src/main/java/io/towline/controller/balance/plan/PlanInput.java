@@ -5,6 +5,7 @@ import io.towline.metadata.MetadataImage;
 import io.towline.metadata.Topic;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.extension.balance.BrokerRole;
+import io.towline.protocol.extension.balance.MoveReason;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -47,8 +48,20 @@ public record PlanInput(
     return maxDiskPercent + (100 - maxDiskPercent) / 4;
   }
 
+  /** Returns the indexes of the volumes whose replicas must move to other brokers. */
+  public static int[] listOverflowingVolumes(BrokerLoad load, int maxDiskPercent) {
+    return load.volumes().listOverflowing(getFillingPercent(maxDiskPercent), maxDiskPercent);
+  }
+
+  /** Returns the usage up to which a move for {@code reason} fills a volume. */
+  public static int getLimitPercent(MoveReason reason, int maxDiskPercent) {
+    return reason == MoveReason.REBUILD || reason == MoveReason.DRAIN
+        ? getEvacuationPercent(maxDiskPercent)
+        : maxDiskPercent;
+  }
+
   /** Returns the usage up to which a drain or a rebuild fills a broker's disks. */
-  static int getEvacuationPercent(int maxDiskPercent) {
+  public static int getEvacuationPercent(int maxDiskPercent) {
     return maxDiskPercent + (100 - maxDiskPercent) / 2;
   }
 }

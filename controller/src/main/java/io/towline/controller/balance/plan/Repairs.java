@@ -4,6 +4,7 @@ import io.towline.controller.balance.load.BrokerLoad;
 import io.towline.metadata.Partition;
 import io.towline.protocol.extension.balance.BrokerRole;
 import io.towline.protocol.extension.balance.MoveReason;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
@@ -102,18 +103,38 @@ final class Repairs {
 
   /** Replaces the lagging replicas first, since an in-sync one cannot leave while one lags. */
   private void evacuateReplicas(int partition) {
+    if (placement.retargeted.get(partition)) {
+      retargetMove(partition);
+      return;
+    }
     for (int pass = 0; pass < 2; pass++) {
       for (int position = placement.countReplicas(partition) - 1; position >= 0; position--) {
         BrokerNode source = placement.getReplica(partition, position);
         if (source.role.isEvacuated()
             && placement.partitions.getPartition(partition).isInIsr(source.id) == (pass == 1)) {
-          repairReplica(
-              partition,
-              source,
-              source.role == BrokerRole.LOST ? MoveReason.REBUILD : MoveReason.DRAIN);
+          repairReplica(partition, source, getEvacuationReason(source));
         }
       }
     }
+  }
+
+  /** Replaces all evacuated brokers of a move's target at once, since it waits for each of them. */
+  private void retargetMove(int partition) {
+    int savepoint = placement.createSavepoint();
+    boolean isPlaced = true;
+    MoveReason reason = MoveReason.DRAIN;
+    for (int position = placement.countReplicas(partition) - 1; position >= 0; position--) {
+      BrokerNode source = placement.getReplica(partition, position);
+      if (source.role.isEvacuated()) {
+        isPlaced &= tryMove(partition, source, getEvacuationReason(source));
+        reason = source.role == BrokerRole.LOST ? MoveReason.REBUILD : reason;
+      }
+    }
+    finishRepair(partition, savepoint, isPlaced, reason);
+  }
+
+  private static MoveReason getEvacuationReason(BrokerNode source) {
+    return source.role == BrokerRole.LOST ? MoveReason.REBUILD : MoveReason.DRAIN;
   }
 
   private void repairRacks(int partition) {
@@ -127,40 +148,58 @@ final class Repairs {
     }
   }
 
-  /** Moves replicas off {@code source} until its disks are at the limit for balancing again. */
   private void repairDisks(BrokerNode source) {
     BrokerLoad load = input.loads().get(source.id);
-    int percent = input.maxDiskPercent();
-    if (load == null || load.getHeadroomBytes(PlanInput.getFillingPercent(percent)) >= 0) {
+    if (load == null) {
       return;
     }
-    // The sample includes the replicas that are already leaving.
-    long maxBytes = load.totals().sizeBytes() + load.getHeadroomBytes(percent);
+    boolean isRelieved = true;
+    for (int volumeIndex : PlanInput.listOverflowingVolumes(load, input.maxDiskPercent())) {
+      isRelieved &= relieveVolume(source, load, volumeIndex);
+    }
+    if (!isRelieved) {
+      blockedCounts.merge(MoveReason.DISK, 1, Integer::sum);
+    }
+  }
+
+  /** Moves replicas off a volume until it is at the limit for balancing, or returns false. */
+  private boolean relieveVolume(BrokerNode source, BrokerLoad load, int volumeIndex) {
     long[] sizesBytes = placement.partitions.sizesBytes;
     int[] partitions =
         PartitionTable.sortDescending(
             source
                 .partitions
                 .intStream()
-                .filter(partition -> sizesBytes[partition] > 0)
+                .distinct()
+                .filter(partition ->
+                    sizesBytes[partition] > 0
+                        && placement.hasReplica(partition, source)
+                        && load.findVolumeIndex(placement.partitions.getKey(partition))
+                            == volumeIndex)
                 .mapToLong(
                     partition -> PartitionTable.createSortKey(sizesBytes[partition], partition))
                 .toArray());
+    // The sample includes the replicas that are already leaving.
+    long maxBytes =
+        load.sumSizesBytes(volumeIndex)
+            + load.volumes().getHeadroomBytes(volumeIndex, input.maxDiskPercent());
+    long excessBytes =
+        Arrays.stream(partitions).mapToLong(partition -> sizesBytes[partition]).sum()
+            - Math.max(0, maxBytes);
     // The first pass takes no replica that is larger than the remainder; the second, the smallest.
     for (int step = 0; step < 2 * partitions.length; step++) {
       boolean isFirstPass = step < partitions.length;
       int partition = partitions[isFirstPass ? step : 2 * partitions.length - 1 - step];
-      long excessBytes = source.getLoad(Metric.BYTES) - maxBytes;
       if (excessBytes >= (isFirstPass ? sizesBytes[partition] : 1)
           && placement.hasReplica(partition, source)) {
         int savepoint = placement.createSavepoint();
-        keepIfValid(
-            partition, savepoint, tryMove(partition, source, MoveReason.DISK), MoveReason.DISK);
+        if (keepIfValid(
+            partition, savepoint, tryMove(partition, source, MoveReason.DISK), MoveReason.DISK)) {
+          excessBytes -= sizesBytes[partition];
+        }
       }
     }
-    if (source.getLoad(Metric.BYTES) > Math.max(0, maxBytes)) {
-      blockedCounts.merge(MoveReason.DISK, 1, Integer::sum);
-    }
+    return excessBytes <= 0;
   }
 
   private void repairReplica(int partition, BrokerNode source, MoveReason reason) {
@@ -190,9 +229,28 @@ final class Repairs {
 
   /** Moves the replica on {@code source}, or adds one if that is null. Prefers the same kind. */
   private boolean tryMove(int partition, @Nullable BrokerNode source, MoveReason reason) {
+    if (tryMoveToRacks(partition, source, reason, createRackFilter(partition, source, reason))) {
+      return true;
+    } else if (source == null
+        || source.rackIndex == BrokerNode.NO_RACK
+        || (reason != MoveReason.DRAIN && reason != MoveReason.DISK)) {
+      return false;
+    }
+    // A move that cannot improve the spread over the racks only has to preserve it.
+    int maxCount = countOtherReplicas(partition, source, source.rackIndex);
+    return maxCount > 0
+        && tryMoveToRacks(
+            partition,
+            source,
+            reason,
+            rackIndex -> countOtherReplicas(partition, source, rackIndex) <= maxCount);
+  }
+
+  private boolean tryMoveToRacks(
+      int partition, @Nullable BrokerNode source, MoveReason reason, IntPredicate acceptsRack) {
     long sizeBytes = placement.partitions.sizesBytes[partition];
     boolean usesReserve = reason == MoveReason.REBUILD || reason == MoveReason.DRAIN;
-    IntPredicate acceptsRack = createRackFilter(partition, source, reason);
+
     BrokerRanking ranking = sizeBytes < minRelevantSizeBytes ? countRanking : byteRanking;
     for (boolean mixesKinds : List.of(false, true)) {
       BrokerNode destination =
@@ -201,7 +259,7 @@ final class Repairs {
               acceptsRack,
               broker ->
                   (mixesKinds || source == null || broker.isTowline == source.isTowline)
-                      && sizeBytes <= broker.headroomBytes + (usesReserve ? broker.reserveBytes : 0)
+                      && broker.hasSpace(sizeBytes, usesReserve)
                       && !placement.hasReplica(partition, broker));
       if (destination != null) {
         placement.moveReplica(partition, source, destination);

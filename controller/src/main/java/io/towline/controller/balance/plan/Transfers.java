@@ -99,7 +99,8 @@ final class Transfers {
 
   private boolean canCopy(int partition, BrokerNode source, BrokerNode destination) {
     return (mixesKinds || source.isTowline == destination.isTowline)
-        && placement.partitions.sizesBytes[partition] <= destination.headroomBytes
+        && destination.hasSpace(
+            placement.partitions.sizesBytes[partition], /* usesReserve= */ false)
         && !placement.hasReplica(partition, destination)
         && (metric != Metric.REPLICAS || hasCapacity(partition, destination, Metric.BYTES))
         && (metric == Metric.LEADER_TRAFFIC

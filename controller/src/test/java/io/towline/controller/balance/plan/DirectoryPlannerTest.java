@@ -63,6 +63,14 @@ class DirectoryPlannerTest {
   }
 
   @Test
+  void repairsNoDirectoryWithinItsVolume() {
+    var topics = createDirectory("/a", 0, false, 100, 49_900).topics();
+    var used = new Directory((short) 0, "/a", topics, 1_000_000 * MIB, 8_500 * MIB, false);
+    var empty = new Directory((short) 0, "/b", List.of(), 1_000_000 * MIB, 8_500 * MIB, false);
+    assertThat(findMove(false, used, empty)).isEmpty();
+  }
+
+  @Test
   void doesNotMoveSoleReplicaBackAndForth() {
     assertThat(
             findMove(

@@ -3,6 +3,7 @@ package io.towline.controller.balance.plan;
 import static java.util.Objects.requireNonNull;
 
 import io.towline.controller.balance.load.BrokerLoad;
+import io.towline.controller.balance.load.Volumes;
 import io.towline.metadata.Broker;
 import io.towline.metadata.BrokerIds;
 import io.towline.metadata.MetadataImage;
@@ -13,6 +14,7 @@ import io.towline.metadata.Topic;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.extension.IncarnationIds;
 import io.towline.protocol.extension.balance.BrokerRole;
+import io.towline.protocol.message.data.DescribeLogDirsResponse;
 import io.towline.protocol.metadata.PartitionRecord;
 import io.towline.protocol.metadata.RegisterBrokerRecord;
 import io.towline.protocol.metadata.TopicRecord;
@@ -241,13 +243,23 @@ final class ModelCluster {
     }
     long sizeBytes = Arrays.stream(sizesBytes).sum();
     long capacityBytes = capacitiesBytes.getOrDefault(brokerId, 1L << 50);
+    var log = new DescribeLogDirsResponse.Partition(0, sizeBytes, 0, false);
+    var directory =
+        new DescribeLogDirsResponse.Directory(
+            (short) 0,
+            "/data",
+            List.of(new DescribeLogDirsResponse.Topic("all", List.of(log))),
+            capacityBytes,
+            capacityBytes - sizeBytes,
+            false);
     return new BrokerLoad(
         0,
-        capacityBytes,
-        capacityBytes - sizeBytes,
+        new Volumes(
+            new DescribeLogDirsResponse(0, (short) 0, List.of(directory)), /* isTowline= */ true),
         new BrokerLoad.Totals(sizeBytes, 0, 0, 0, 0),
         mapEntries(entries, entry -> BrokerLoad.createKey(entry.topic(), entry.index())),
         sizesBytes,
+        new short[rates.length],
         rates,
         new float[rates.length]);
   }

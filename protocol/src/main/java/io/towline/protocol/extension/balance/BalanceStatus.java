@@ -8,8 +8,8 @@ import java.util.Map;
  *
  * @param isLoadComplete whether every active broker has been measured, or has failed to answer
  * @param detail a sentence on why the balancer waits, or empty
- * @param blockedCounts the partitions that the last plan could not move, by reason; for {@link
- *     MoveReason#DISK}, the brokers
+ * @param blockedCounts the partitions that the last plan could not move or whose move is stalled,
+ *     by reason; for {@link MoveReason#DISK}, the brokers
  * @param replicationFactors the changes in progress, by topic name
  * @param moves the largest moves in progress, at most {@link BalanceRequests#MAX_MOVE_COUNT}
  */

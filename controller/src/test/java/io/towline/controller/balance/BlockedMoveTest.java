@@ -3,10 +3,10 @@ package io.towline.controller.balance;
 import static io.towline.controller.balance.BalancedCluster.MIB;
 import static io.towline.controller.balance.BalancedCluster.MINUTE_MS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.controller.ControllerFixture;
 import io.towline.protocol.ErrorCode;
+import io.towline.protocol.extension.FullDirectories;
 import io.towline.protocol.extension.balance.BalanceCommand;
 import io.towline.protocol.extension.balance.BalanceStatus;
 import io.towline.protocol.extension.balance.BalanceStatus.Activity;
@@ -16,10 +16,11 @@ import io.towline.protocol.message.data.DescribeLogDirsResponse.Directory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
-class KnownMoveBugsTest {
+/** Moves that lack space or a broker: each progresses, gets a new target, or counts as blocked. */
+class BlockedMoveTest {
   /** How long a command waits for blocked partitions. */
   private static final int BLOCKED_TIMEOUT_MS = 15_000;
 
@@ -27,7 +28,6 @@ class KnownMoveBugsTest {
       new BalancedCluster(Map.of(BalanceSettings.ENABLE_AT_BOOTSTRAP.name(), "false"));
   private final ControllerFixture controller = cluster.controller;
 
-  // journal/bugs/replication/R-653-balancer-sums-directories.md
   @Test
   void movesNoReplicaToABrokerWhoseDirectoriesAreEachTooSmall() {
     cluster.startBrokers(0, 3).createTopic("events", 6, 3).startBrokers(3, 4);
@@ -40,11 +40,9 @@ class KnownMoveBugsTest {
     cluster.runFor(5 * MINUTE_MS);
     runCommand(new BalanceCommand.Start(false), MINUTE_MS);
 
-    assertThatThrownBy(() -> assertThat(cluster.countReplicas(3)).isZero())
-        .isInstanceOf(AssertionError.class);
+    assertThat(cluster.countReplicas(3)).isZero();
   }
 
-  // journal/bugs/replication/R-653-balancer-sums-directories.md
   @Test
   void relievesADirectoryAt87PercentBesideOneAt65Percent() {
     cluster.startBrokers(0, 6).createTopic("events", 8, 3);
@@ -57,11 +55,9 @@ class KnownMoveBugsTest {
     cluster.runFor(20 * MINUTE_MS);
     assertThat(cluster.countReplicas(1)).as("the broker with one directory").isLessThan(4);
 
-    assertThatThrownBy(() -> assertThat(cluster.countReplicas(0)).isLessThan(4))
-        .isInstanceOf(AssertionError.class);
+    assertThat(cluster.countReplicas(0)).isLessThan(4);
   }
 
-  // journal/bugs/replication/R-654-lost-replica-freezes-move.md
   @Test
   void drainsABrokerThatIsLostDuringTheMoveOfItsOnlyPeer() {
     startMoveFromBroker0(0, 1);
@@ -71,11 +67,10 @@ class KnownMoveBugsTest {
     runCommand(new BalanceCommand.Drain(List.of(1)), 30 * MINUTE_MS);
     assertThat(controller.getPartition("events").isr()).hasSize(2).doesNotContain(1);
 
-    assertThatThrownBy(() -> assertThat(cluster.countReplicas(1)).isZero())
-        .isInstanceOf(AssertionError.class);
+    assertThat(cluster.countReplicas(1)).isZero();
+    assertThat(cluster.countReplicas(0)).isZero();
   }
 
-  // journal/bugs/replication/R-655-factor-outlives-its-change.md
   @Test
   void forgetsACompletedFactorChangeDuringAnotherMove() {
     startMoveFromBroker0(0, 1, 2);
@@ -86,11 +81,9 @@ class KnownMoveBugsTest {
     BalanceStatus status = cluster.getStatus();
     assertThat(status.activity()).isEqualTo(Activity.MOVING);
 
-    assertThatThrownBy(() -> assertThat(status.replicationFactors()).isEmpty())
-        .isInstanceOf(AssertionError.class);
+    assertThat(status.replicationFactors()).isEmpty();
   }
 
-  // journal/bugs/replication/R-656-drain-misjudges-blocked-state.md
   @Test
   void countsADrainAsBlockedIfItsDestinationStops() {
     startMoveFromBroker0(0, 1, 2);
@@ -100,11 +93,9 @@ class KnownMoveBugsTest {
     assertThat(status.activity()).isEqualTo(Activity.BLOCKED);
 
     // The command exits only if a count is present.
-    assertThatThrownBy(() -> assertThat(status.blockedCounts()).isNotEmpty())
-        .isInstanceOf(AssertionError.class);
+    assertThat(status.blockedCounts()).isEqualTo(Map.of(MoveReason.DRAIN, 1));
   }
 
-  // journal/bugs/replication/R-656-drain-misjudges-blocked-state.md
   @Test
   void plansAgainWhenADrainIsRepeated() {
     cluster.startBrokers(0, 4);
@@ -120,8 +111,102 @@ class KnownMoveBugsTest {
     cluster.runFor(3 * MINUTE_MS);
     assertThat(cluster.countReplicas(0)).isZero();
 
-    assertThatThrownBy(() -> assertThat(activity).isNotEqualTo(Activity.BLOCKED))
-        .isInstanceOf(AssertionError.class);
+    assertThat(activity).isNotEqualTo(Activity.BLOCKED);
+  }
+
+  @Test
+  void retargetsAMoveWhoseOriginalReplicasAreAllLost() {
+    startMoveFromBroker0(0, 1);
+    cluster.killBrokers(1);
+    cluster.isCatchingUp = true;
+    cluster.runFor(5_000);
+    cluster.killBrokers(0);
+
+    runCommand(new BalanceCommand.SetEnabled(true), 20 * MINUTE_MS);
+
+    assertThat(controller.getPartition("events").replicas()).hasSize(2).doesNotContain(0, 1);
+    assertThat(controller.getPartition("events").isr()).hasSize(2);
+  }
+
+  @Test
+  void replacesTwoLostBrokersOfOneTargetAfterAFailover() {
+    startMoveFromBroker0(0, 1, 2);
+    cluster.killBrokers(1, 2);
+    cluster.isCatchingUp = true;
+    cluster.runFor(5_000);
+    controller.startNewEpoch();
+
+    runCommand(new BalanceCommand.Drain(List.of(1, 2)), MINUTE_MS);
+
+    assertThat(controller.getPartition("events").replicas()).containsExactlyInAnyOrder(3, 4, 5);
+  }
+
+  @Test
+  void retargetsNoReassignmentOfAnOperator() {
+    cluster.startBrokers(0, 6);
+    controller.createTopic("events", 0, 1);
+    controller.reassignPartition("events", 3, 1);
+    cluster.killBrokers(1);
+
+    runCommand(new BalanceCommand.Drain(List.of(1)), MINUTE_MS);
+
+    assertThat(controller.getPartition("events").replicas()).containsExactly(3, 1, 0);
+    assertThat(cluster.getStatus().blockedCounts()).containsOnlyKeys(MoveReason.DRAIN);
+  }
+
+  @Test
+  void movesACopyElsewhereOnceItsVolumeFills() {
+    startMoveFromBroker0(0, 1, 2);
+    int destinationId = controller.getPartition("events").addingReplicas()[0];
+
+    cluster.startBrokers(6, 7).capacitiesBytes.put(destinationId, 100 * MIB);
+    cluster.runFor(MINUTE_MS);
+    cluster.isCatchingUp = true;
+    cluster.runFor(MINUTE_MS);
+
+    assertThat(controller.getPartition("events").replicas())
+        .hasSize(3)
+        .doesNotContain(0, destinationId);
+  }
+
+  @Test
+  void countsACopyToADirectoryBelowItsReserveAsBlocked() {
+    startMoveFromBroker0(0, 1, 2);
+    int destinationId = controller.getPartition("events").addingReplicas()[0];
+
+    controller.fullDirectories.put(
+        destinationId,
+        new FullDirectories(Set.copyOf(controller.getBroker(destinationId).logDirs())));
+    cluster.runFor(MINUTE_MS);
+
+    assertThat(cluster.getStatus().activity()).isEqualTo(Activity.BLOCKED);
+    assertThat(cluster.getStatus().blockedCounts()).containsOnlyKeys(MoveReason.DRAIN);
+  }
+
+  @Test
+  void startsNoCopiesThatWouldOverflowAVolumeTogether() {
+    cluster.startBrokers(0, 4);
+    controller.createTopic("first", 0, 1, 2);
+    controller.createTopic("second", 0, 1, 2);
+    // The plan expects one replica on each volume, but broker 3 puts both on the first.
+    cluster.capacitiesBytes.put(3, 200 * MIB);
+    addSecondDirectory(3, 210 * MIB, 210 * MIB);
+
+    runCommand(new BalanceCommand.Drain(List.of(0)), 2 * MINUTE_MS);
+
+    assertThat(cluster.countReplicas(3)).isOne();
+    assertThat(cluster.getStatus().blockedCounts()).containsOnlyKeys(MoveReason.DRAIN);
+  }
+
+  @Test
+  void drainsWithinTheRacksInUseBesideAStoppedRack() {
+    cluster.startBrokers(0, 2).startBrokers(3, 5);
+    controller.createTopic("events", 0, 1, 3);
+    cluster.startBrokers(2, 3).killBrokers(2);
+
+    runCommand(new BalanceCommand.Drain(List.of(0)), MINUTE_MS);
+
+    assertThat(controller.getPartition("events").replicas()).containsExactlyInAnyOrder(1, 3, 4);
   }
 
   private void runCommand(BalanceCommand command, long durationMs) {

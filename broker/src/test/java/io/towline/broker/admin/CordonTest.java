@@ -3,7 +3,6 @@ package io.towline.broker.admin;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.towline.broker.ScriptedLink;
 import io.towline.broker.forward.Forwarder;
@@ -12,6 +11,7 @@ import io.towline.config.Config;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.MetadataImageBuilder;
 import io.towline.metadata.TopicNames;
+import io.towline.metadata.config.BalanceStore;
 import io.towline.metadata.feature.MetadataVersion;
 import io.towline.metadata.log.BootstrapRecords;
 import io.towline.metadata.log.MetadataBatchBuilder;
@@ -31,10 +31,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
-class KnownCordonBugsTest {
-  // journal/bugs/replication/R-659-cordon-relative-directory.md
+class CordonTest {
   @Test
   void cordonsARelativeDirectoryByItsAbsolutePath() {
     var config =
@@ -42,7 +42,7 @@ class KnownCordonBugsTest {
             "node.properties",
             Map.of(
                 "node.id", "1",
-                "log.dirs", "data0,data1",
+                "log.dirs", "./data0/,data1",
                 "process.roles", "broker",
                 "listeners", "PLAINTEXT://127.0.0.1:9092",
                 "controller.listener.names", "CONTROLLER"));
@@ -53,19 +53,17 @@ class KnownCordonBugsTest {
       var checks = new BrokerConfigChecks(config, network, List.of());
       checks.validateChanges(image, "1", relative, relative);
 
-      Throwable failure =
-          catchThrowable(() -> checks.validateChanges(image, "1", absolute, absolute));
-      if (failure != null) {
-        assertThat(failure).hasMessageContaining("expected * or entries of");
-      }
-
-      assertThatThrownBy(() -> assertThat(failure).isNull()).isInstanceOf(AssertionError.class);
+      checks.validateChanges(image, "1", absolute, absolute);
+      var other = Map.of("cordoned.log.dirs", "/data0");
+      assertThatThrownBy(() -> checks.validateChanges(image, "1", other, other))
+          .hasMessageContaining("expected * or entries of");
     }
   }
 
-  // journal/bugs/replication/R-658-expansion-picks-cordoned-broker.md
-  @Test
-  void addsNoReplicaOnACordonedBroker() throws ReflectiveOperationException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void addsNoReplicaOnACordonedOrDrainedBroker(boolean isDrained)
+      throws ReflectiveOperationException {
     MetadataImageBuilder builder = createImageBuilder();
     for (int brokerId = 1; brokerId <= 4; brokerId++) {
       List<Uuid> directoryIds = List.of(new Uuid(brokerId, 1));
@@ -74,12 +72,13 @@ class KnownCordonBugsTest {
               .setBrokerId(brokerId)
               .setFenced(false)
               .setLogDirs(directoryIds)
-              .setCordonedLogDirs(brokerId == 3 ? directoryIds : List.of())
+              .setCordonedLogDirs(brokerId == 3 && !isDrained ? directoryIds : List.of())
               .build());
     }
     builder.replay(
         new RegisterControllerRecord(
             1, IncarnationIds.generate(new SplittableRandom(1)), false, List.of(), List.of()));
+    builder.replay(BalanceStore.createDrainRecord(3, isDrained));
     var topicId = new Uuid(7, 7);
     int[] replicas = {1, 2};
     builder.replay(new TopicRecord(TopicNames.CONSUMER_OFFSETS, topicId));
@@ -95,8 +94,7 @@ class KnownCordonBugsTest {
     int[] target = computeExpansionTarget(builder.build());
     assertThat(target).hasSize(3).contains(1, 2);
 
-    assertThatThrownBy(() -> assertThat(target).doesNotContain(3))
-        .isInstanceOf(AssertionError.class);
+    assertThat(target).doesNotContain(3);
   }
 
   /** Runs one check of broker 1 on this thread, without the expander's timer. */

@@ -1,0 +1,43 @@
+package io.towline.controller.balance.load;
+
+/**
+ * A file system with one or more of a broker's log directories.
+ *
+ * @param logBytes the size of the logs in those directories
+ * @param minLogBytes the size of the smallest one that is not empty, or {@link Long#MAX_VALUE}
+ * @param acceptsReplicas whether one of the directories is not cordoned
+ */
+record Volume(
+    long totalBytes, long usableBytes, long logBytes, long minLogBytes, boolean acceptsReplicas) {
+  /** A tenth of this is the free space below which a broker refuses producers by default. */
+  private static final long MIN_CAPACITY_BYTES = 40L << 30;
+
+  /** Writes between two measurements change the free space by less than this fraction. */
+  private static final int TOLERANCE_DIVISOR = 1_000;
+
+  /**
+   * Returns the bytes that fit below {@code percent} of the capacity; negative above it. The
+   * capacity is the logs and the free space, so that other data does not stop every move.
+   */
+  long getHeadroomBytes(int percent) {
+    long capacityBytes = Math.min(totalBytes, Math.max(MIN_CAPACITY_BYTES, logBytes + usableBytes));
+    return usableBytes - capacityBytes / 100 * (100 - percent);
+  }
+
+  /** Returns whether both have the same size and free space, and their logs fit the used space. */
+  boolean mayEqual(Volume other) {
+    long toleranceBytes = totalBytes / TOLERANCE_DIVISOR;
+    return totalBytes == other.totalBytes
+        && Math.abs(usableBytes - other.usableBytes) <= toleranceBytes
+        && logBytes + other.logBytes <= totalBytes - usableBytes + toleranceBytes;
+  }
+
+  Volume merge(Volume other) {
+    return new Volume(
+        totalBytes,
+        Math.min(usableBytes, other.usableBytes),
+        logBytes + other.logBytes,
+        Math.min(minLogBytes, other.minLogBytes),
+        acceptsReplicas || other.acceptsReplicas);
+  }
+}
