@@ -39,7 +39,6 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 
 ## Bugs of the status page and the tools without a test
 
-- [N-690](../bugs/network/N-690-provider-outage-exit-status.md) has a test only for the JWKS endpoint, and none for the token endpoint, the KDC or a config provider.
 - [T-684](../bugs/transactions/T-684-dead-letter-lacks-headers.md): the missing log line for an oversized dead letter.
 
 ## Outages at the limits without a test
@@ -50,7 +49,7 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 
 ## Known only by reading
 
-T-685, T-686 and the first three items of N-696 have unit or simulator tests, but were never run with a real client or provider.
+T-685 and T-686 have unit or simulator tests, but were never run with a real client.
 These leads come from the source of 0.4.0. They have no test, and were not checked against later changes.
 
 - A failed update of a quota callback loses its removals, and a connection's first ShareFetch has no callback quota.

@@ -63,12 +63,15 @@ public record Config(String source, Map<String, String> values, List<String> pre
 
   /** Builds an error that names the file, the key and its value, followed by {@code problem}. */
   public ConfigException createError(Setting<?> setting, String problem) {
+    return new ConfigException(describeProblem(setting, problem));
+  }
+
+  String describeProblem(Setting<?> setting, String problem) {
     String text =
         setting.type() == Setting.Type.PASSWORD
             ? "[hidden]"
             : Objects.toString(getText(setting), "");
-    return new ConfigException(
-        "%s: %s=%s: %s".formatted(source, resolveKey(setting), text, problem));
+    return "%s: %s=%s: %s".formatted(source, resolveKey(setting), text, problem);
   }
 
   /** Omits the values, which include passwords. */

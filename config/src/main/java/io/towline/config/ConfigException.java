@@ -4,7 +4,7 @@ package io.towline.config;
  * A configuration error. Its message names the file, key and value, and is shown without a stack
  * trace.
  */
-public final class ConfigException extends RuntimeException {
+public sealed class ConfigException extends RuntimeException permits ProviderException {
   public ConfigException(String message) {
     super(message);
   }

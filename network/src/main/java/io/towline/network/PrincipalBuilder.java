@@ -2,6 +2,7 @@ package io.towline.network;
 
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
+import io.towline.network.sasl.VerifiedToken;
 import io.towline.protocol.Principal;
 import java.net.InetAddress;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +31,11 @@ public interface PrincipalBuilder {
    *
    * @param server null for a mechanism that Towline implements itself
    */
-  record SaslResult(String mechanism, Principal principal, @Nullable SaslServer server) {}
+  record SaslResult(
+      String mechanism,
+      Principal principal,
+      @Nullable SaslServer server,
+      VerifiedToken.@Nullable Login token) {}
 
   CompletableFuture<BuiltPrincipal> buildPrincipal(
       InetAddress address, @Nullable SSLSession session, @Nullable SaslResult sasl);

@@ -1,9 +1,12 @@
 package io.towline.node;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.towline.config.Config;
+import io.towline.config.ConfigException;
 import io.towline.config.NodeSettings;
+import io.towline.config.ProviderException;
 import io.towline.metadata.ConfigResource;
 import io.towline.metadata.Configs;
 import io.towline.metadata.collection.IntTrie;
@@ -16,6 +19,7 @@ import io.towline.node.follower.MetadataUpdate;
 import io.towline.protocol.metadata.RegisterControllerRecord;
 import io.towline.raft.QuorumSettings;
 import java.net.InetAddress;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies a node's dynamic connection limits and TLS stores to its network. */
 public final class NetworkReconfigurer implements MetadataListener {
+  private static final int PROVIDER_RETRY_INTERVAL_MS = 3000;
+
   private final Config config;
   private final Network network;
   private final ConfigResource localResource;
@@ -80,11 +86,24 @@ public final class NetworkReconfigurer implements MetadataListener {
     }
   }
 
+  /** Repeats the resolution while a config provider fails, until newer overrides are pending. */
   private void applyOverrides(NodeOverrides overrides) {
-    Config next = overrides.resolveConfig(NetworkReconfigurer::isDynamic);
-    if (!next.equals(applied)) {
-      applied = next;
-      network.reconfigure(next);
+    while (true) {
+      var failures = new ArrayList<ConfigException>();
+      Config next = overrides.resolveConfig(NetworkReconfigurer::isDynamic, failures::add);
+      if (!next.equals(applied)) {
+        applied = next;
+        network.reconfigure(next);
+      }
+      if (failures.stream().noneMatch(ProviderException.class::isInstance)) {
+        return;
+      }
+      new CompletableFuture<Boolean>()
+          .completeOnTimeout(true, PROVIDER_RETRY_INTERVAL_MS, MILLISECONDS)
+          .join();
+      if (pendingOverrides.get() != null) {
+        return;
+      }
     }
   }
 

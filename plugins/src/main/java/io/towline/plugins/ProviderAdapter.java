@@ -1,23 +1,24 @@
 package io.towline.plugins;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
 import io.towline.config.ConfigProviders;
+import io.towline.config.ProviderException;
 import io.towline.config.Setting;
 import io.towline.config.plugin.PluginExecutor;
 import java.util.HashMap;
-import java.util.Optional;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import org.apache.kafka.common.config.ConfigData;
 import org.apache.kafka.common.config.provider.ConfigProvider;
-import org.jspecify.annotations.Nullable;
 
-/** Resolves a reference with an operator's {@link ConfigProvider}. */
+/** Resolves references with an operator's {@link ConfigProvider}. */
 public final class ProviderAdapter implements ConfigProviders.Adapter {
   @Override
-  public @Nullable String findValue(
-      Config config, Setting<String> classSetting, String path, String name) {
+  public ConfigProviders.Plugin openPlugin(Config config, Setting<String> classSetting) {
     String parameterPrefix = classSetting.name().replaceFirst("class$", "param.");
     var parameters = new HashMap<String, Object>();
     config
@@ -27,22 +28,56 @@ public final class ProviderAdapter implements ConfigProviders.Adapter {
             parameters.put(key.substring(parameterPrefix.length()), value);
           }
         });
-    try (var executor = new PluginExecutor("config-provider", 1, config)) {
-      return executor
-          .submit(() -> {
-            try (ConfigProvider provider =
-                PluginClasses.createInstance(config, classSetting, ConfigProvider.class)) {
-              provider.configure(parameters);
-              ConfigData data = provider.get(path, Set.of(name));
-              return Optional.ofNullable(data.data()).map(values -> values.get(name));
-            }
-          })
-          .join()
-          .orElse(null);
+    var executor = new PluginExecutor("config-provider", 1, config);
+    ConfigProvider provider;
+    try {
+      provider =
+          waitForResult(
+              config,
+              classSetting,
+              executor.submit(
+                  () -> PluginClasses.createInstance(config, classSetting, ConfigProvider.class)));
+    } catch (ConfigException e) {
+      executor.close();
+      throw e;
+    }
+    return new ConfigProviders.Plugin() {
+      private boolean isConfigured;
+
+      @Override
+      public Map<String, String> readValues(String path, Set<String> names) {
+        if (!isConfigured) {
+          isConfigured =
+              waitForResult(
+                  config,
+                  classSetting,
+                  executor.submit(() -> {
+                    provider.configure(parameters);
+                    return true;
+                  }));
+        }
+        return waitForResult(
+            config,
+            classSetting,
+            executor.submit(() ->
+                new HashMap<>(requireNonNullElse(provider.get(path, names).data(), Map.of()))));
+      }
+
+      @Override
+      public void close() {
+        executor.closeAfter(provider);
+      }
+    };
+  }
+
+  private static <T> T waitForResult(
+      Config config, Setting<String> classSetting, CompletableFuture<T> result) {
+    try {
+      return result.join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof ConfigException cause
           ? cause
-          : config.createError(classSetting, PluginExecutor.describeFailure(e));
+          : new ProviderException(config, classSetting, PluginExecutor.describeFailure(e));
     }
   }
 }

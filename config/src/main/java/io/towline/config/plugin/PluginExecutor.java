@@ -7,6 +7,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
 import io.towline.config.PluginRuntime;
+import io.towline.config.ProviderException;
 import io.towline.config.Setting;
 import java.lang.reflect.InvocationTargetException;
 import java.util.Objects;
@@ -96,7 +97,8 @@ public final class PluginExecutor implements AutoCloseable {
   /**
    * Runs {@code call}, which creates the plug-in that {@code setting} names, and waits for it.
    *
-   * @throws ConfigException with the key and the cause, if the call fails
+   * @throws ProviderException with the key and the cause, unless the call itself throws a {@link
+   *     ConfigException}
    */
   public <T> T start(Config config, Setting<?> setting, Callable<T> call) {
     try {
@@ -105,7 +107,8 @@ public final class PluginExecutor implements AutoCloseable {
       if (e.getCause() instanceof ConfigException cause) {
         throw cause;
       }
-      throw config.createError(setting, "cannot start the plug-in: " + describeFailure(e));
+      throw new ProviderException(
+          config, setting, "cannot start the plug-in: " + describeFailure(e));
     }
   }
 

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.config.Config;
-import io.towline.config.ConfigException;
+import io.towline.config.ProviderException;
 import io.towline.config.Setting;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -50,7 +50,7 @@ class PluginExecutorTest {
                   () -> {
                     throw new IllegalStateException("no rules");
                   }))
-          .isInstanceOf(ConfigException.class)
+          .isInstanceOf(ProviderException.class)
           .hasMessageContainingAll("example.class=example.Policy", "no rules");
     }
   }

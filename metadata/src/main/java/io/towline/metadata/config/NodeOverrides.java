@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,16 +65,27 @@ public final class NodeOverrides {
    * refuses.
    */
   public Config resolveConfig(Predicate<String> isSelected) {
+    return resolveConfig(isSelected, _ -> {});
+  }
+
+  /** Also passes the failure of each unresolved reference to {@code failureListener}. */
+  public Config resolveConfig(
+      Predicate<String> isSelected, Consumer<ConfigException> failureListener) {
     var resolved = new HashMap<>(values);
     resolved.keySet().removeIf(isSelected.negate());
-    resolved.replaceAll((key, text) -> {
-      try {
-        return resolveValue(key, text);
-      } catch (ConfigException e) {
-        LOG.error("A reference is unresolved: {}", e.getMessage());
-        return text;
+    if (resolved.values().stream().anyMatch(ConfigProviders::hasReference)) {
+      try (var resolver = ConfigProviders.createDynamicResolver(mergeProviders(), resolved)) {
+        resolved.replaceAll((key, text) -> {
+          try {
+            return resolver.resolveValue(key);
+          } catch (ConfigException e) {
+            LOG.error("A reference is unresolved: {}", e.getMessage());
+            failureListener.accept(e);
+            return text;
+          }
+        });
       }
-    });
+    }
     return file.withOverrides(resolved);
   }
 

@@ -7,10 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.security.auth.login.AppConfigurationEntry;
 import javax.security.auth.login.Configuration;
@@ -18,21 +14,6 @@ import javax.security.auth.login.Configuration;
 /** Finds the options of a listener's login module, in the properties file or the JAAS file. */
 final class JaasOptions {
   private static final String SERVER_SECTION = "KafkaServer";
-
-  /** Any white space and comments between two tokens. */
-  private static final String GAP = "(?:\\s|//.*|/\\*(?s:.*?)\\*/)*+";
-
-  private static final Pattern MODULE =
-      Pattern.compile(GAP + "([\\w.$]++)" + GAP + "(?i:required|requisite|sufficient|optional)\\b");
-  private static final Pattern OPTION =
-      Pattern.compile(
-          GAP
-              + "([^\\s=;\"]+|\"[^\"]*\")"
-              + GAP
-              + "="
-              + GAP
-              + "(\"(?:\\\\.|[^\"\\\\])*+\"|'(?:\\\\.|[^'\\\\])*+'|[^\\s;\"']+)");
-  private static final Pattern END = Pattern.compile(GAP + ";" + GAP);
 
   private JaasOptions() {}
 
@@ -45,14 +26,7 @@ final class JaasOptions {
 
   /** Whether {@code config} selects a login module that is not one of stock's mechanisms'. */
   static boolean hasOtherModule(Config config, SaslMechanism mechanism) {
-    List<String> modules;
-    if (config.values().containsKey(getKey(config))) {
-      Matcher matcher = MODULE.matcher(config.get(SaslSettings.JAAS_CONFIG));
-      modules = matcher.lookingAt() ? List.of(matcher.group(1)) : List.of();
-    } else {
-      modules =
-          readEntries(listSections(config)).map(AppConfigurationEntry::getLoginModuleName).toList();
-    }
+    List<String> modules = listEntries(config).stream().map(JaasEntry::moduleName).toList();
     return !modules.contains(mechanism.loginModule())
         && !modules.stream().allMatch(SaslMechanisms::isLoginModule);
   }
@@ -62,53 +36,60 @@ final class JaasOptions {
    * the prefixes of a listener and a mechanism.
    */
   static Map<String, String> loadOptions(Config config, SaslMechanism mechanism) {
-    List<String> sections = listSections(config);
-    String key = getKey(config);
-    if (config.values().containsKey(key)) {
-      try {
-        return parse(config.get(SaslSettings.JAAS_CONFIG), mechanism);
-      } catch (IllegalArgumentException e) {
-        throw config.createError(SaslSettings.JAAS_CONFIG, String.valueOf(e.getMessage()));
-      }
+    List<JaasEntry> entries = selectEntries(config, mechanism);
+    if (entries.isEmpty()) {
+      throw config.values().containsKey(getKey(config))
+          ? config.createError(
+              SaslSettings.JAAS_CONFIG, "expected '%s required'".formatted(mechanism.loginModule()))
+          : new ConfigException(
+              "%s: %s is required, or a section %s with %s in the file named by -Djava.security.auth.login.config"
+                  .formatted(
+                      config.source(),
+                      getKey(config),
+                      listSections(config).getLast(),
+                      mechanism.loginModule()));
     }
-    return readFile(sections, mechanism)
-        .orElseThrow(() ->
-            new ConfigException(
-                "%s: %s is required, or a section %s with %s in the file named by -Djava.security.auth.login.config"
-                    .formatted(config.source(), key, sections.getLast(), mechanism.loginModule())));
-  }
-
-  /** Parses one login module entry. An error never quotes the text, which holds passwords. */
-  static Map<String, String> parse(String text, SaslMechanism mechanism) {
-    Matcher matcher = MODULE.matcher(text);
-    if (!matcher.lookingAt() || !matcher.group(1).equals(mechanism.loginModule())) {
-      throw new IllegalArgumentException(
-          "expected '%s required'".formatted(mechanism.loginModule()));
-    }
-    var options = new HashMap<String, String>();
-    int index = matcher.end();
-    for (matcher.usePattern(OPTION);
-        matcher.region(index, text.length()).lookingAt();
-        index = matcher.end()) {
-      options.put(unquote(matcher.group(1)), unquote(matcher.group(2)));
-    }
-    if (!END.matcher(text.substring(index)).matches()) {
-      throw new IllegalArgumentException(
-          "expected name=\"value\" or a final ';' at index " + index);
+    var options = new HashMap<>(entries.getFirst().options());
+    if (mechanism instanceof PlainMechanism) {
+      // As on stock, each entry of a section adds its users.
+      entries.forEach(entry -> entry.options().forEach(options::putIfAbsent));
     }
     return options;
   }
 
-  private static Optional<Map<String, String>> readFile(
-      List<String> sections, SaslMechanism mechanism) {
-    return readEntries(sections)
-        .filter(entry -> entry.getLoginModuleName().equals(mechanism.loginModule()))
+  /**
+   * Returns the options of an outbound login. As on stock, the modules of PLAIN and SCRAM can each
+   * hold the user name and password of either mechanism.
+   */
+  static Map<String, String> loadLoginOptions(Config config, SaslMechanism mechanism) {
+    Stream<SaslMechanism> sources =
+        mechanism instanceof PlainMechanism || mechanism instanceof ScramMechanism
+            ? Stream.of(mechanism, SaslMechanisms.PLAIN, SaslMechanisms.SCRAM_SHA_256)
+            : Stream.empty();
+    return sources
+        .flatMap(source -> selectEntries(config, source).stream())
+        .map(JaasEntry::options)
+        .filter(options -> options.containsKey("username"))
         .findFirst()
-        .map(entry ->
-            entry.getOptions().entrySet().stream()
-                .collect(
-                    Collectors.toMap(
-                        Map.Entry::getKey, option -> String.valueOf(option.getValue()))));
+        .orElseGet(() -> loadOptions(config, mechanism));
+  }
+
+  private static List<JaasEntry> selectEntries(Config config, SaslMechanism mechanism) {
+    return listEntries(config).stream()
+        .filter(entry -> entry.moduleName().equals(mechanism.loginModule()))
+        .toList();
+  }
+
+  private static List<JaasEntry> listEntries(Config config) {
+    return config.values().containsKey(getKey(config))
+        ? List.of(config.get(SaslSettings.JAAS_CONFIG.map(JaasEntry::parseText)))
+        : readEntries(listSections(config)).map(JaasOptions::convertEntry).toList();
+  }
+
+  private static JaasEntry convertEntry(AppConfigurationEntry entry) {
+    var options = new HashMap<String, String>();
+    entry.getOptions().forEach((name, value) -> options.put(name, String.valueOf(value)));
+    return new JaasEntry(entry.getLoginModuleName(), options);
   }
 
   private static String getKey(Config config) {
@@ -135,11 +116,5 @@ final class JaasOptions {
     } catch (SecurityException e) {
       throw new ConfigException("Cannot read the JAAS file: " + e.getMessage());
     }
-  }
-
-  private static String unquote(String text) {
-    return text.startsWith("\"") || text.startsWith("'")
-        ? text.substring(1, text.length() - 1).replaceAll("\\\\(.)", "$1")
-        : text;
   }
 }

@@ -9,6 +9,7 @@ import io.towline.protocol.Principal;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import javax.security.sasl.SaslException;
 import javax.security.sasl.SaslServer;
 import org.ietf.jgss.GSSException;
@@ -23,6 +24,12 @@ public final class JdkAuthenticator implements SaslMechanism.Authenticator {
 
   /** Stock's negotiated property for the expiry time of a credential. */
   private static final String EXPIRY_PROPERTY = "CREDENTIAL.LIFETIME.MS";
+
+  /**
+   * A client (21) or a ticket (33) that is not valid yet, and a suspected replay (34). The JDK
+   * exposes the error code only in this text.
+   */
+  private static final Pattern TRANSIENT_KERBEROS_ERROR = Pattern.compile("[^(]*+\\((21|33|34)\\)");
 
   private final PluginExecutor executor;
   private final Callable<SaslServer> serverFactory;
@@ -67,6 +74,10 @@ public final class JdkAuthenticator implements SaslMechanism.Authenticator {
     try {
       challenge = requireNonNullElse(server.evaluateResponse(token), EmptyArrays.BYTES);
     } catch (SaslException e) {
+      if (e.getCause() instanceof GSSException cause
+          && TRANSIENT_KERBEROS_ERROR.matcher(String.valueOf(cause.getMinorString())).lookingAt()) {
+        throw new RetriableSaslFailure(String.valueOf(cause.getMessage()));
+      }
       // The message of a plug-in's exception may contain the token.
       throw new SaslFailure(
           "%s refused the token: %s"
@@ -84,6 +95,6 @@ public final class JdkAuthenticator implements SaslMechanism.Authenticator {
             ? timeMs
             : Long.MAX_VALUE;
     return new SaslServerExchange.Step(
-        challenge, principalReader.apply(server), expiryTimeMs, server);
+        challenge, principalReader.apply(server), expiryTimeMs, server, null);
   }
 }

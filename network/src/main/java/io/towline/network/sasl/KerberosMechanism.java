@@ -2,6 +2,7 @@ package io.towline.network.sasl;
 
 import io.netty.util.NetUtil;
 import io.towline.config.Config;
+import io.towline.config.ProviderException;
 import io.towline.config.plugin.PluginExecutor;
 import io.towline.protocol.Principal;
 import java.net.InetAddress;
@@ -42,7 +43,7 @@ public final class KerberosMechanism implements SaslMechanism {
         KerberosNames.createReader(nodeConfig, listenerName);
     var executor = new PluginExecutor("gssapi-server", JdkAuthenticator.THREAD_COUNT, config);
     // An acceptor needs only its keys, which the JDK reads again when the keytab changes.
-    Subject subject = logIn(config, options, executor).getSubject();
+    Subject subject = logIn(config, options, executor).getAcceptorSubject();
     return new JdkAuthenticator(
         executor,
         () -> createServer(subject, Map.of(), KerberosMechanism::authorizeAsSelf),
@@ -61,7 +62,7 @@ public final class KerberosMechanism implements SaslMechanism {
         executor,
         new JdkLogin.Credentials() {
           @Override
-          public Subject getSubject() {
+          public Subject getSubject() throws LoginException {
             return subject.getSubject();
           }
 
@@ -105,8 +106,8 @@ public final class KerberosMechanism implements SaslMechanism {
           try {
             return new KerberosSubject(loginModule(), options);
           } catch (LoginException e) {
-            throw config.createError(
-                SaslSettings.JAAS_CONFIG, "the Kerberos login failed: " + e.getMessage());
+            throw new ProviderException(
+                config, SaslSettings.JAAS_CONFIG, "the Kerberos login failed: " + e.getMessage());
           }
         });
   }

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import javax.security.auth.Subject;
 import javax.security.auth.kerberos.KerberosTicket;
 import javax.security.auth.login.AppConfigurationEntry;
@@ -28,24 +30,48 @@ final class KerberosSubject {
   @GuardedBy("this")
   private long renewalTimeMs;
 
+  @GuardedBy("this")
+  private long expiryTimeMs;
+
+  /** The latest renewal. It has its own thread, so a slow KDC delays no valid ticket. */
+  @GuardedBy("this")
+  private CompletableFuture<Subject> renewal;
+
   KerberosSubject(String loginModule, Map<String, String> options) throws LoginException {
     entry = new AppConfigurationEntry(loginModule, LoginModuleControlFlag.REQUIRED, options);
     subject = logIn(entry);
-    renewalTimeMs = computeRenewalTimeMs(subject);
+    setSubject(subject);
+    renewal = CompletableFuture.completedFuture(subject);
+  }
+
+  /** Returns the subject of the latest login, whose keys do not expire. */
+  synchronized Subject getAcceptorSubject() {
+    return subject;
   }
 
   /**
-   * While the KDC is unavailable, it returns the previous subject, whose tickets may still be
-   * valid.
+   * Waits for a renewal only if the ticket has expired. While the KDC is unavailable, it returns
+   * the previous subject.
    */
-  Subject getSubject() {
+  Subject getSubject() throws LoginException {
+    CompletableFuture<Subject> result;
     synchronized (this) {
-      if (System.currentTimeMillis() < renewalTimeMs) {
+      if (renewal.isDone() && System.currentTimeMillis() >= renewalTimeMs) {
+        renewal = CompletableFuture.supplyAsync(this::renewSubject, Thread::startVirtualThread);
+      }
+      if (System.currentTimeMillis() < expiryTimeMs) {
         return subject;
       }
-      // Other callers do not wait for this renewal.
-      renewalTimeMs = System.currentTimeMillis() + RETRY_INTERVAL_MS;
+      result = renewal;
     }
+    try {
+      return result.get();
+    } catch (InterruptedException | ExecutionException e) {
+      throw new LoginException("the Kerberos ticket has expired, and its renewal ended with " + e);
+    }
+  }
+
+  private Subject renewSubject() {
     Subject renewed = null;
     try {
       renewed = logIn(entry);
@@ -54,11 +80,17 @@ final class KerberosSubject {
     }
     synchronized (this) {
       if (renewed != null) {
-        subject = renewed;
-        renewalTimeMs = Math.max(renewalTimeMs, computeRenewalTimeMs(renewed));
+        setSubject(renewed);
       }
+      renewalTimeMs = Math.max(renewalTimeMs, System.currentTimeMillis() + RETRY_INTERVAL_MS);
       return subject;
     }
+  }
+
+  private synchronized void setSubject(Subject next) {
+    subject = next;
+    renewalTimeMs = computeTicketTimeMs(next, RENEWAL_FRACTION);
+    expiryTimeMs = computeTicketTimeMs(next, 1);
   }
 
   private static Subject logIn(AppConfigurationEntry entry) throws LoginException {
@@ -77,7 +109,8 @@ final class KerberosSubject {
     return context.getSubject();
   }
 
-  private static long computeRenewalTimeMs(Subject subject) {
+  /** Returns when {@code lifetimeFraction} of the first ticket to reach it has passed. */
+  private static long computeTicketTimeMs(Subject subject, double lifetimeFraction) {
     return subject.getPrivateCredentials(KerberosTicket.class).stream()
         .mapToLong(ticket -> {
           long startMs =
@@ -86,7 +119,7 @@ final class KerberosSubject {
                   .toEpochMilli();
           return startMs
               + (long)
-                  (RENEWAL_FRACTION * (ticket.getEndTime().toInstant().toEpochMilli() - startMs));
+                  (lifetimeFraction * (ticket.getEndTime().toInstant().toEpochMilli() - startMs));
         })
         .min()
         .orElse(Long.MAX_VALUE);

@@ -1,16 +1,17 @@
 package io.towline.network.sasl;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.towline.config.Config;
 import io.towline.config.plugin.PluginExecutor;
+import io.towline.config.plugin.PluginSettings;
 import io.towline.network.Futures;
 import io.towline.protocol.EmptyArrays;
 import io.towline.protocol.Principal;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -28,6 +29,9 @@ final class OAuthAuthenticator implements SaslMechanism.Authenticator {
   private final SigningKeys keys;
   private final TokenValidator validator;
 
+  /** The wait of a login for new keys. The load itself continues afterwards. */
+  private final int keyTimeoutMs;
+
   /**
    * A signature takes up to a millisecond to verify, which a storm would take from the event loops.
    */
@@ -35,6 +39,7 @@ final class OAuthAuthenticator implements SaslMechanism.Authenticator {
 
   OAuthAuthenticator(Config config, Map<String, String> jaasOptions) {
     TokenValidator.requireIssuer(config);
+    keyTimeoutMs = config.get(PluginSettings.TIMEOUT_MS);
     keys = new SigningKeys(config, jaasOptions);
     validator = new TokenValidator(config, keys);
     executor =
@@ -92,30 +97,32 @@ final class OAuthAuthenticator implements SaslMechanism.Authenticator {
           return new SaslServerExchange.Step(
               EmptyArrays.BYTES,
               Principal.ofUser(identity.userName(), false),
-              identity.expiryTimeMs());
+              identity.expiryTimeMs(),
+              null,
+              new VerifiedToken.Login(identity, text));
         });
   }
 
-  private CompletableFuture<TokenValidator.Identity> validateToken(String token) {
+  private CompletableFuture<VerifiedToken> validateToken(String token) {
     return executor
         .submit(() -> validator.validateToken(token))
         .exceptionallyCompose(failure ->
             failure instanceof TokenValidator.UnknownKeyException
                 ? keys.refreshKeys()
+                    .copy()
+                    .completeOnTimeout(false, keyTimeoutMs, MILLISECONDS)
                     .thenCompose(isLoaded -> executor.submit(() -> validateAgain(token, isLoaded)))
                 : CompletableFuture.failedFuture(failure));
   }
 
-  private TokenValidator.Identity validateAgain(String token, boolean hasCurrentKeys)
-      throws TimeoutException {
+  private VerifiedToken validateAgain(String token, boolean hasCurrentKeys) {
     try {
       return validator.validateToken(token);
     } catch (TokenValidator.UnknownKeyException e) {
       if (hasCurrentKeys) {
         throw new SaslFailure(String.valueOf(e.getMessage()));
       }
-      // The token may be valid, so the client must be able to retry.
-      throw new TimeoutException(
+      throw new RetriableSaslFailure(
           "the token's key is unknown, and the JWKS endpoint is unavailable");
     }
   }

@@ -1,91 +1,109 @@
 package io.towline.network.sasl;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.towline.config.Config;
 import io.towline.config.Setting;
 import io.towline.network.tls.TlsContext;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.MalformedURLException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse.BodyHandlers;
+import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.UnaryOperator;
+import java.util.concurrent.ConcurrentHashMap;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
-/** An HTTP or file URL of an identity provider. Thread-safe. */
+/**
+ * An HTTP or file URL of an identity provider. It uses {@link HttpURLConnection}, because the JDK's
+ * newer client refuses a host name with an underscore. Thread-safe.
+ */
 final class OAuthEndpoint {
-  private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_BODY_BYTES = 4 << 20;
 
+  /** The Authorization header and the URL-encoded body of a POST request. */
+  record Form(String authorization, String body) {
+    /** Omits the credentials. */
+    @Override
+    public String toString() {
+      return body;
+    }
+  }
+
   private final URI uri;
-  private final @Nullable HttpClient client;
+  private final URL url;
+  private final int connectTimeoutMs;
+  private final int readTimeoutMs;
+  private final @Nullable SSLSocketFactory socketFactory;
+  private final Set<CompletableFuture<String>> pendingReads = ConcurrentHashMap.newKeySet();
 
   /** The {@code ssl.} keys among {@code jaasOptions} configure HTTPS, as on stock. */
   OAuthEndpoint(Config config, Setting<String> setting, Map<String, String> jaasOptions) {
     uri = config.get(setting.map(URI::create));
-    String scheme = String.valueOf(uri.getScheme()).toLowerCase(Locale.ROOT);
-    if (!Set.of("https", "http", "file").contains(scheme)) {
+    if (!String.valueOf(uri.getScheme()).matches("(?i)https|http|file")) {
       throw config.createError(setting, "expected an https, http or file URL");
     }
-    HttpClient.Builder builder =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .followRedirects(HttpClient.Redirect.NORMAL)
-            .connectTimeout(TIMEOUT);
-    if (scheme.equals("https")
-        && jaasOptions.keySet().stream().anyMatch(key -> key.startsWith("ssl."))) {
-      builder.sslContext(
-          TlsContext.createJdkContext(
-              new Config(config.source() + ": " + SaslSettings.JAAS_CONFIG.name(), jaasOptions)));
+    try {
+      url = uri.toURL();
+    } catch (MalformedURLException e) {
+      throw config.createError(setting, String.valueOf(e.getMessage()));
     }
-    client = scheme.equals("file") ? null : builder.build();
+    // An empty host would mean the local one.
+    if (!isFile() && url.getHost().isEmpty()) {
+      throw config.createError(setting, "expected a host name");
+    }
+    connectTimeoutMs = config.get(OAuthSettings.CONNECT_TIMEOUT_MS);
+    readTimeoutMs = config.get(OAuthSettings.READ_TIMEOUT_MS);
+    socketFactory =
+        url.getProtocol().equals("https")
+                && jaasOptions.keySet().stream().anyMatch(key -> key.startsWith("ssl."))
+            ? TlsContext.createJdkContext(
+                    new Config(
+                        config.source() + ": " + SaslSettings.JAAS_CONFIG.name(), jaasOptions))
+                .getSocketFactory()
+            : null;
   }
 
   boolean isFile() {
-    return client == null;
+    return url.getProtocol().equals("file");
   }
 
   /**
-   * Returns the content of the file, or the body of the response to the request that {@code editor}
-   * completes.
+   * Returns the content of the file, or the body of the response to {@code form}. A null form gives
+   * a GET request.
    */
-  CompletableFuture<String> readText(UnaryOperator<HttpRequest.Builder> editor) {
-    CompletableFuture<String> text =
-        client == null
-            ? CompletableFuture.supplyAsync(this::readFile, Thread::startVirtualThread)
-            : client
-                .sendAsync(
-                    editor
-                        .apply(
-                            HttpRequest.newBuilder(uri)
-                                .timeout(TIMEOUT)
-                                .header("Accept", "application/json"))
-                        .build(),
-                    BodyHandlers.limiting(BodyHandlers.ofString(), MAX_BODY_BYTES))
-                .thenApply(response -> {
-                  if (response.statusCode() / 100 != 2) {
-                    throw new SaslFailure(
-                        "%s answered with status %d".formatted(uri, response.statusCode()));
-                  }
-                  return response.body();
-                });
-    // The request's own timeout ends with the response's headers.
-    return text.orTimeout(TIMEOUT.toMillis(), MILLISECONDS);
+  CompletableFuture<String> readText(@Nullable Form form) {
+    var text = new CompletableFuture<String>();
+    pendingReads.add(text);
+    Thread reader =
+        Thread.startVirtualThread(() -> {
+          try {
+            text.complete(isFile() ? readFile() : sendRequest(url, form));
+          } catch (IOException | RuntimeException e) {
+            text.completeExceptionally(e);
+          }
+        });
+    // Each byte restarts the socket's read timeout. The interrupt closes the socket.
+    return text.orTimeout((long) connectTimeoutMs + readTimeoutMs, MILLISECONDS)
+        .whenComplete((_, _) -> {
+          pendingReads.remove(text);
+          if (!reader.equals(Thread.currentThread())) {
+            reader.interrupt();
+          }
+        });
   }
 
   void close() {
-    if (client != null) {
-      client.shutdownNow();
-    }
+    pendingReads.forEach(text -> text.cancel(false));
   }
 
   @Override
@@ -93,12 +111,49 @@ final class OAuthEndpoint {
     return uri.toString();
   }
 
-  private String readFile() {
+  private String readFile() throws IOException {
+    return Files.readString(Path.of(uri.isOpaque() ? uri.getSchemeSpecificPart() : uri.getPath()));
+  }
+
+  private String sendRequest(URL target, @Nullable Form form) throws IOException {
+    var connection = (HttpURLConnection) target.openConnection();
     try {
-      return Files.readString(
-          Path.of(uri.isOpaque() ? uri.getSchemeSpecificPart() : uri.getPath()));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      if (socketFactory != null && connection instanceof HttpsURLConnection secure) {
+        secure.setSSLSocketFactory(socketFactory);
+      }
+      connection.setConnectTimeout(connectTimeoutMs);
+      connection.setReadTimeout(readTimeoutMs);
+      connection.setRequestProperty("Accept", "application/json");
+      if (form != null) {
+        connection.setRequestProperty("Authorization", form.authorization());
+        connection.setRequestProperty("Content-Type", "application/x-www-form-urlencoded");
+        connection.setDoOutput(true);
+        try (OutputStream output = connection.getOutputStream()) {
+          output.write(form.body().getBytes(UTF_8));
+        }
+      }
+      int status = connection.getResponseCode();
+      String location = String.valueOf(connection.getHeaderField("Location"));
+      // The connection itself follows only the redirects that keep the protocol.
+      if (status / 100 == 3
+          && form == null
+          && target.getProtocol().equals("http")
+          && location.startsWith("https:")) {
+        return sendRequest(URI.create(location).toURL(), null);
+      }
+      if (status / 100 != 2) {
+        throw new IOException("%s answered with status %d".formatted(uri, status));
+      }
+      try (InputStream input = connection.getInputStream()) {
+        byte[] body = input.readNBytes(MAX_BODY_BYTES + 1);
+        if (body.length > MAX_BODY_BYTES) {
+          throw new IOException(
+              "the response of %s exceeds %d bytes".formatted(uri, MAX_BODY_BYTES));
+        }
+        return new String(body, UTF_8);
+      }
+    } finally {
+      connection.disconnect();
     }
   }
 }

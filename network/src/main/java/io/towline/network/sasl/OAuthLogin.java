@@ -6,11 +6,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
+import io.towline.config.ProviderException;
 import io.towline.config.Setting;
 import io.towline.config.plugin.PluginExecutor;
 import io.towline.network.Futures;
 import java.net.URLEncoder;
-import java.net.http.HttpRequest;
 import java.util.Base64;
 import java.util.Map;
 import java.util.Optional;
@@ -50,7 +50,7 @@ final class OAuthLogin implements SaslMechanism.Login {
   }
 
   private final OAuthEndpoint endpoint;
-  private final UnaryOperator<HttpRequest.Builder> requestEditor;
+  private final OAuthEndpoint.@Nullable Form grant;
   private final String extensions;
   private volatile Token token;
   private volatile boolean isClosed;
@@ -58,7 +58,7 @@ final class OAuthLogin implements SaslMechanism.Login {
   /** Obtains the first token, or throws {@link ConfigException}. */
   OAuthLogin(Config config, Map<String, String> jaasOptions) {
     endpoint = new OAuthEndpoint(config, OAuthSettings.TOKEN_URL, jaasOptions);
-    requestEditor = endpoint.isFile() ? UnaryOperator.identity() : createGrant(config, jaasOptions);
+    grant = endpoint.isFile() ? null : createGrant(config, jaasOptions);
     extensions =
         jaasOptions.entrySet().stream()
             .filter(option -> option.getKey().startsWith(EXTENSION_PREFIX))
@@ -77,8 +77,10 @@ final class OAuthLogin implements SaslMechanism.Login {
               .join();
     } catch (CompletionException e) {
       endpoint.close();
-      throw config.createError(
-          OAuthSettings.TOKEN_URL, "cannot obtain a token: " + PluginExecutor.describeFailure(e));
+      throw new ProviderException(
+          config,
+          OAuthSettings.TOKEN_URL,
+          "cannot obtain a token: " + PluginExecutor.describeFailure(e));
     }
     scheduleRefresh(computeRefreshDelayMs());
   }
@@ -107,8 +109,7 @@ final class OAuthLogin implements SaslMechanism.Login {
     endpoint.close();
   }
 
-  private static UnaryOperator<HttpRequest.Builder> createGrant(
-      Config config, Map<String, String> jaasOptions) {
+  private static OAuthEndpoint.Form createGrant(Config config, Map<String, String> jaasOptions) {
     UnaryOperator<String> encoder =
         config.get(OAuthSettings.ENCODES_HEADER)
             ? text -> URLEncoder.encode(text, UTF_8)
@@ -126,18 +127,13 @@ final class OAuthLogin implements SaslMechanism.Login {
         config.find(OAuthSettings.SCOPE).orElse(jaasOptions.getOrDefault("scope", "")).strip();
     String body =
         "grant_type=client_credentials" + (scope.isEmpty() ? "" : "&scope=" + encoder.apply(scope));
-    return request ->
-        request
-            .header(
-                "Authorization",
-                "Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(UTF_8)))
-            .header("Content-Type", "application/x-www-form-urlencoded")
-            .POST(HttpRequest.BodyPublishers.ofString(body));
+    return new OAuthEndpoint.Form(
+        "Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(UTF_8)), body);
   }
 
   private CompletableFuture<Token> fetchToken() {
     return endpoint
-        .readText(requestEditor)
+        .readText(grant)
         .thenApply(text -> {
           try {
             String value = text.strip();

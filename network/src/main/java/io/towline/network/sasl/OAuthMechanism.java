@@ -24,10 +24,9 @@ public final class OAuthMechanism implements SaslMechanism {
   @Override
   public boolean implementsHandler(Config config, String handlerClass, boolean isServer) {
     if (isServer) {
-      // A principal builder reads the token through Kafka's interface.
       return isStockClass(handlerClass, "OAuthBearerValidatorCallbackHandler")
-          && selectsOnly(config, "jwt.validator.class", "DefaultJwtValidator", "BrokerJwtValidator")
-          && !SaslPlugins.hasPrincipalBuilder(config);
+          && selectsOnly(
+              config, "jwt.validator.class", "DefaultJwtValidator", "BrokerJwtValidator");
     }
     return isStockClass(handlerClass, "OAuthBearerLoginCallbackHandler")
         && selectsOnly(

@@ -67,6 +67,16 @@ public final class OAuthSettings {
           "sasl.oauthbearer.header.urlencode",
           false,
           "Whether the client id and secret are URL-encoded in the Authorization header.");
+  public static final Setting<Integer> CONNECT_TIMEOUT_MS =
+      Setting.defineDuration(
+          "sasl.login.connect.timeout.ms",
+          30_000,
+          "The timeout for a connection to the JWKS or token endpoint.");
+  public static final Setting<Integer> READ_TIMEOUT_MS =
+      Setting.defineDuration(
+          "sasl.login.read.timeout.ms",
+          30_000,
+          "The timeout for the response of the JWKS or token endpoint.");
 
   private OAuthSettings() {}
 }

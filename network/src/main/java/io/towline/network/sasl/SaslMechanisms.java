@@ -8,12 +8,13 @@ import java.util.stream.Stream;
  * The registry of SASL mechanisms. A higher module adds one as a {@link ServiceLoader} provider.
  */
 public final class SaslMechanisms {
+  static final SaslMechanism PLAIN = new PlainMechanism();
   public static final SaslMechanism SCRAM_SHA_256 = new ScramMechanism(new Scram(256));
 
   private static final List<SaslMechanism> ALL =
       Stream.concat(
               Stream.of(
-                  new PlainMechanism(),
+                  PLAIN,
                   SCRAM_SHA_256,
                   new ScramMechanism(new Scram(512)),
                   new OAuthMechanism(),

@@ -89,7 +89,7 @@ public final class SaslPlugins {
             && removeDefault(config.get(SaslSettings.CLIENT_HANDLER_CLASS)).isEmpty()
             && hasDefaultLogin(config, mechanism);
     return isBuiltIn
-        ? mechanism.createLogin(config, JaasOptions.loadOptions(config, mechanism))
+        ? mechanism.createLogin(config, JaasOptions.loadLoginOptions(config, mechanism))
         : PluginRuntime.loadAdapter(Adapter.class).createLogin(fileConfig, listenerName, mechanism);
   }
 

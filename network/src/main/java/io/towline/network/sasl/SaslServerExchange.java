@@ -13,14 +13,16 @@ public interface SaslServerExchange {
    * @param principal the authenticated identity; null while further tokens are expected
    * @param expiryTimeMs when the credential expires, or {@link Long#MAX_VALUE}
    * @param server the completed exchange, if the mechanism runs on the JDK's SASL interface
+   * @param token the token, if the built-in OAUTHBEARER has completed the exchange
    */
   record Step(
       byte[] challenge,
       @Nullable Principal principal,
       long expiryTimeMs,
-      @Nullable SaslServer server) {
+      @Nullable SaslServer server,
+      VerifiedToken.@Nullable Login token) {
     public Step(byte[] challenge, @Nullable Principal principal, long expiryTimeMs) {
-      this(challenge, principal, expiryTimeMs, null);
+      this(challenge, principal, expiryTimeMs, null, null);
     }
   }
 

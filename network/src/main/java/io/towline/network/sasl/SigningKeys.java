@@ -5,12 +5,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
+import io.towline.config.ProviderException;
 import io.towline.config.plugin.PluginExecutor;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.UnaryOperator;
 import org.jose4j.jwk.JsonWebKey;
 import org.jose4j.jwk.JsonWebKeySet;
 import org.jose4j.lang.JoseException;
@@ -51,8 +51,10 @@ final class SigningKeys {
           .join();
     } catch (CompletionException e) {
       endpoint.close();
-      throw config.createError(
-          OAuthSettings.JWKS_URL, "cannot load the keys: " + PluginExecutor.describeFailure(e));
+      throw new ProviderException(
+          config,
+          OAuthSettings.JWKS_URL,
+          "cannot load the keys: " + PluginExecutor.describeFailure(e));
     }
     scheduleRefresh(refreshIntervalMs);
   }
@@ -96,7 +98,7 @@ final class SigningKeys {
 
   private CompletableFuture<Void> loadKeys() {
     return endpoint
-        .readText(UnaryOperator.identity())
+        .readText(null)
         .thenAccept(json -> {
           try {
             keys = List.copyOf(new JsonWebKeySet(json).getJsonWebKeys());

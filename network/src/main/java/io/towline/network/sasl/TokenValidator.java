@@ -7,6 +7,8 @@ import java.security.Key;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jose4j.jwa.AlgorithmConstraints;
 import org.jose4j.jws.AlgorithmIdentifiers;
@@ -29,9 +31,6 @@ final class TokenValidator {
   private final String subjectClaim;
   private final String scopeClaim;
 
-  /** What a valid token establishes. */
-  record Identity(String userName, long expiryTimeMs) {}
-
   /** The token names a key that {@link SigningKeys} does not have. */
   static final class UnknownKeyException extends RuntimeException {
     UnknownKeyException() {
@@ -50,7 +49,7 @@ final class TokenValidator {
             .setRequireIssuedAt()
             .setAllowedClockSkewInSeconds(config.get(OAuthSettings.CLOCK_SKEW_SECONDS))
             .setVerificationKeyResolver(this::resolveKey);
-    config.find(OAuthSettings.EXPECTED_ISSUER).ifPresent(builder::setExpectedIssuer);
+    findIssuer(config).ifPresent(builder::setExpectedIssuer);
     List<String> audiences = config.get(OAuthSettings.EXPECTED_AUDIENCES);
     if (!audiences.isEmpty()) {
       builder.setExpectedAudience(audiences.toArray(String[]::new));
@@ -62,8 +61,7 @@ final class TokenValidator {
 
   /** An identity provider may sign the tokens of all its tenants with the same keys. */
   static void requireIssuer(Config config) {
-    if (config.find(OAuthSettings.EXPECTED_ISSUER).isEmpty()
-        && !config.get(OAuthSettings.ALLOWS_ANY_ISSUER)) {
+    if (findIssuer(config).isEmpty() && !config.get(OAuthSettings.ALLOWS_ANY_ISSUER)) {
       throw config.createError(
           OAuthSettings.EXPECTED_ISSUER,
           "set it to the claim iss of valid tokens, or set %s=true to accept any issuer"
@@ -72,19 +70,19 @@ final class TokenValidator {
   }
 
   /** Throws {@link UnknownKeyException}, or a {@link SaslFailure} whose message omits the token. */
-  Identity validateToken(String token) {
+  VerifiedToken validateToken(String token) {
     try {
       JwtClaims claims = consumer.processToClaims(token);
       // Removing Unicode whitespace too, which stock keeps, would merge different users.
       String userName = requireNonNullElse(claims.getStringClaimValue(subjectClaim), "").trim();
       long expiryTimeMs = claims.getExpirationTime().getValueInMillis();
-      if (userName.isEmpty()
-          || claims.getIssuedAt().getValue() < 0
-          || !hasValidScopes(claims.getClaimValue(scopeClaim))) {
+      Set<String> scopes = parseScopes(claims.getClaimValue(scopeClaim));
+      if (userName.isEmpty() || claims.getIssuedAt().getValue() < 0 || scopes == null) {
         throw new SaslFailure(
             "the token's claim %s, iat or %s is invalid".formatted(subjectClaim, scopeClaim));
       }
-      return new Identity(userName, expiryTimeMs);
+      return new VerifiedToken(
+          token, userName, scopes, claims.getIssuedAt().getValueInMillis(), expiryTimeMs);
     } catch (MalformedClaimException _) {
       throw new SaslFailure("the token's claim %s is not a string".formatted(subjectClaim));
     } catch (InvalidJwtException e) {
@@ -95,6 +93,10 @@ final class TokenValidator {
     }
   }
 
+  private static Optional<String> findIssuer(Config config) {
+    return config.find(OAuthSettings.EXPECTED_ISSUER).filter(issuer -> !issuer.isEmpty());
+  }
+
   private Key resolveKey(JsonWebSignature signature, List<JsonWebStructure> nesting)
       throws UnresolvableKeyException {
     if (AlgorithmIdentifiers.NONE.equals(signature.getAlgorithmHeaderValue())) {
@@ -103,16 +105,18 @@ final class TokenValidator {
     return new JwksVerificationKeyResolver(keys.getKeys()).resolveKey(signature, nesting);
   }
 
-  /** As on stock, no scope may be blank or repeated. */
-  private static boolean hasValidScopes(@Nullable Object claim) {
+  /** Returns null if a scope is blank or repeated, which stock refuses too. */
+  private static @Nullable Set<String> parseScopes(@Nullable Object claim) {
     Collection<?> scopes =
         claim instanceof String text
             ? List.of(text)
             : claim instanceof Collection<?> list ? list : List.of();
     var seen = new HashSet<String>();
     return scopes.stream()
-        .allMatch(
-            scope -> scope instanceof String text && !text.isBlank() && seen.add(text.strip()));
+            .allMatch(scope ->
+                scope instanceof String text && !text.trim().isEmpty() && seen.add(text.trim()))
+        ? Set.copyOf(seen)
+        : null;
   }
 
   /** The library's own messages quote the token. */

@@ -1,11 +1,7 @@
 package io.towline.network.tls;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.netty.handler.ssl.SslContextBuilder;
 import io.towline.config.Config;
 import io.towline.config.Setting;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -13,19 +9,14 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.PrivateKey;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Base64;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
@@ -34,17 +25,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * One listener's private key, certificate chain and trusted certificates.
  *
- * @param keyInstaller gives a builder the private key; null if none is configured
+ * @param keyManagers has the private keys; null if none is configured
  * @param chains the certificate chain of each private key, which starts with this node's own
  */
 record KeyMaterial(
-    @Nullable Consumer<SslContextBuilder> keyInstaller,
+    @Nullable KeyManagerFactory keyManagers,
     List<List<X509Certificate>> chains,
     TrustManagerFactory trustManagers) {
   private static final String PEM = "PEM";
-  private static final Pattern PEM_CERTIFICATE =
-      Pattern.compile("-----BEGIN CERTIFICATE-----([^-]+)-----END CERTIFICATE-----");
-  private static final Pattern PEM_BOUNDARY = Pattern.compile("-----(BEGIN|END) [A-Z ]+-----");
 
   /** Reads the stores, and throws {@code ConfigException} that names the key at fault. */
   static KeyMaterial load(Config config) {
@@ -82,8 +70,14 @@ record KeyMaterial(
             config.get(TlsSettings.KEYSTORE_TYPE),
             config.get(TlsSettings.KEYSTORE_LOCATION),
             storePassword);
-    var keyManagers = KeyManagerFactory.getInstance(config.get(TlsSettings.KEY_MANAGER_ALGORITHM));
     char[] keyPassword = config.find(TlsSettings.KEY_PASSWORD).orElse(storePassword).toCharArray();
+    return extractKeys(config, store, keyPassword, trustManagers);
+  }
+
+  private static KeyMaterial extractKeys(
+      Config config, KeyStore store, char[] keyPassword, TrustManagerFactory trustManagers)
+      throws GeneralSecurityException {
+    var keyManagers = KeyManagerFactory.getInstance(config.get(TlsSettings.KEY_MANAGER_ALGORITHM));
     keyManagers.init(store, keyPassword);
     var chains = new ArrayList<List<X509Certificate>>();
     for (String alias : Collections.list(store.aliases())) {
@@ -99,24 +93,29 @@ record KeyMaterial(
     if (chains.isEmpty()) {
       throw new GeneralSecurityException("it has no private key");
     }
-    return new KeyMaterial(builder -> builder.keyManager(keyManagers), chains, trustManagers);
+    return new KeyMaterial(keyManagers, chains, trustManagers);
   }
 
   private static KeyMaterial loadPemKey(Config config, TrustManagerFactory trustManagers)
       throws IOException, GeneralSecurityException {
     boolean isInline = config.isSet(TlsSettings.KEYSTORE_KEY);
-    String key =
+    PemText key =
         isInline
-            ? config.get(TlsSettings.KEYSTORE_KEY)
-            : Files.readString(Path.of(config.get(TlsSettings.KEYSTORE_LOCATION)));
-    String chain = isInline ? config.get(TlsSettings.KEYSTORE_CERTIFICATE_CHAIN) : key;
-    String password = config.find(TlsSettings.KEY_PASSWORD).orElse(null);
-    Consumer<SslContextBuilder> installer =
-        builder -> builder.keyManager(openPem(chain), openPem(key), password);
-    installer.accept(SslContextBuilder.forClient()); // Reports a bad key or password now.
-    List<X509Certificate> certificates = parseCertificates(chain);
-    KeyPairs.requireMatch(KeyPairs.parsePemKey(openPem(key), password), certificates.getFirst());
-    return new KeyMaterial(installer, List.of(certificates), trustManagers);
+            ? new PemText(config.get(TlsSettings.KEYSTORE_KEY))
+            : PemText.readFile(config.get(TlsSettings.KEYSTORE_LOCATION));
+    List<X509Certificate> chain =
+        (isInline ? new PemText(config.get(TlsSettings.KEYSTORE_CERTIFICATE_CHAIN)) : key)
+            .parseCertificates();
+    char[] password = config.find(TlsSettings.KEY_PASSWORD).orElse("").toCharArray();
+    // The store never leaves the process, and PKCS12 refuses a password outside ASCII.
+    char[] storePassword = {};
+    KeyStore store = createEmptyStore();
+    store.setKeyEntry(
+        "key",
+        key.parsePrivateKey(chain.getFirst().getPublicKey().getAlgorithm(), password),
+        storePassword,
+        chain.toArray(X509Certificate[]::new));
+    return extractKeys(config, store, storePassword, trustManagers);
   }
 
   private static TrustManagerFactory loadTrustStore(Config config) {
@@ -128,10 +127,9 @@ record KeyMaterial(
     try {
       KeyStore store = null;
       if (isInline || (!value.isEmpty() && type.equalsIgnoreCase(PEM))) {
-        store = KeyStore.getInstance("PKCS12");
-        store.load(null, null);
+        store = createEmptyStore();
         for (X509Certificate certificate :
-            parseCertificates(isInline ? value : Files.readString(Path.of(value)))) {
+            (isInline ? new PemText(value) : PemText.readFile(value)).parseCertificates()) {
           store.setCertificateEntry("certificate-" + store.size(), certificate);
         }
       } else if (!value.isEmpty()) {
@@ -161,23 +159,9 @@ record KeyMaterial(
     return store;
   }
 
-  /** A properties file joins continued lines, but the parser needs the boundaries on their own. */
-  private static InputStream openPem(String text) {
-    return new ByteArrayInputStream(
-        PEM_BOUNDARY.matcher(text).replaceAll("\n$0\n").getBytes(UTF_8));
-  }
-
-  private static List<X509Certificate> parseCertificates(String pem)
-      throws GeneralSecurityException {
-    var certificates = new ArrayList<X509Certificate>();
-    for (Matcher matcher = PEM_CERTIFICATE.matcher(pem); matcher.find(); ) {
-      var encoded = new ByteArrayInputStream(Base64.getMimeDecoder().decode(matcher.group(1)));
-      certificates.add(
-          (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(encoded));
-    }
-    if (certificates.isEmpty()) {
-      throw new GeneralSecurityException("the PEM text has no certificate");
-    }
-    return certificates;
+  private static KeyStore createEmptyStore() throws IOException, GeneralSecurityException {
+    KeyStore store = KeyStore.getInstance("PKCS12");
+    store.load(null, null);
+    return store;
   }
 }

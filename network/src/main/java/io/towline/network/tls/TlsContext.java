@@ -28,6 +28,7 @@ import java.util.concurrent.Executor;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
@@ -175,7 +176,7 @@ public final class TlsContext {
   private Contexts load(Config nodeConfig) {
     Config config = Listeners.getListenerConfig(nodeConfig, listenerName);
     KeyMaterial material = KeyMaterial.load(config);
-    if (isBound && material.keyInstaller() == null) {
+    if (isBound && material.keyManagers() == null) {
       throw config.createError(
           TlsSettings.KEYSTORE_LOCATION,
           "listener %s uses TLS and needs a key store".formatted(listenerName));
@@ -219,20 +220,19 @@ public final class TlsContext {
   }
 
   private static SslContext build(SslContextBuilder builder, Config config, KeyMaterial material) {
-    if (material.keyInstaller() != null) {
-      material.keyInstaller().accept(builder);
+    if (material.keyManagers() != null) {
+      builder.keyManager(material.keyManagers());
     }
+    List<String> protocols = config.get(TlsSettings.ENABLED_PROTOCOLS);
     List<String> ciphers = config.get(TlsSettings.CIPHER_SUITES);
     try {
+      SSLParameters defaults = SSLContext.getDefault().getDefaultSSLParameters();
       SslContext context =
           builder
               .sslProvider(SslProvider.JDK)
               .trustManager(material.trustManagers())
-              .protocols(config.get(TlsSettings.ENABLED_PROTOCOLS))
-              .ciphers(
-                  ciphers.isEmpty()
-                      ? List.of(SSLContext.getDefault().getDefaultSSLParameters().getCipherSuites())
-                      : ciphers)
+              .protocols(protocols.isEmpty() ? List.of(defaults.getProtocols()) : protocols)
+              .ciphers(ciphers.isEmpty() ? List.of(defaults.getCipherSuites()) : ciphers)
               .build();
       context.newEngine(ByteBufAllocator.DEFAULT); // Reports an unknown protocol or cipher now.
       return context;

@@ -59,7 +59,10 @@ public final class TlsSettings {
               "Whether clients must present a certificate: required, requested or none. A SASL_SSL listener reads only the prefixed key.")
           .map(TlsSettings::parseClientAuth);
   public static final Setting<List<String>> ENABLED_PROTOCOLS =
-      Setting.defineList("ssl.enabled.protocols", "TLSv1.2,TLSv1.3", "The accepted TLS versions.");
+      Setting.defineList(
+          "ssl.enabled.protocols",
+          "TLSv1.2,TLSv1.3",
+          "The accepted TLS versions. Empty: those that the JDK enables.");
   public static final Setting<List<String>> CIPHER_SUITES =
       Setting.defineList(
           "ssl.cipher.suites",

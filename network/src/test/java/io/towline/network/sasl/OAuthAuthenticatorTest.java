@@ -7,13 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpServer;
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
+import io.towline.config.ProviderException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.jose4j.jwk.EcJwkGenerator;
@@ -76,10 +76,10 @@ class OAuthAuthenticatorTest {
   void keepsItsKeysAndAdmitsNoOtherWhileTheEndpointIsUnavailable() throws JoseException {
     endpoint.stop(0);
 
-    assertThatThrownBy(logIn(newKey)::join).hasCauseInstanceOf(TimeoutException.class);
+    assertThatThrownBy(logIn(newKey)::join).hasCauseInstanceOf(RetriableSaslFailure.class);
     assertThat(logIn(oldKey).join().principal()).hasToString("User:alice");
     assertThatThrownBy(this::createAuthenticator)
-        .isInstanceOf(ConfigException.class)
+        .isInstanceOf(ProviderException.class)
         .hasMessageContaining(OAuthSettings.JWKS_URL.name());
   }
 
@@ -144,6 +144,9 @@ class OAuthAuthenticatorTest {
     assertThatThrownBy(() -> createAuthenticator(key, "false"))
         .isInstanceOf(ConfigException.class)
         .hasMessageContainingAll(OAuthSettings.EXPECTED_ISSUER.name(), key + "=true");
+
+    assertThatThrownBy(() -> createAuthenticator(OAuthSettings.EXPECTED_ISSUER.name(), ""))
+        .hasMessageContaining(key + "=true");
 
     byte[] message = createMessage(oldKey, "");
     var lenient = createAuthenticator(key, "true");

@@ -127,8 +127,10 @@ public final class PrincipalAdapter implements PrincipalBuilder.Adapter {
       String name = listener.listenerName();
       if (sasl != null) {
         return new SaslAuthenticationContext(
-            requireNonNullElse(
-                sasl.server(), new CompletedServer(sasl.mechanism(), sasl.principal())),
+            sasl.token() != null
+                ? VerifiedTokenHandler.createCompletedServer(sasl.token())
+                : requireNonNullElse(
+                    sasl.server(), new CompletedServer(sasl.mechanism(), sasl.principal())),
             KafkaTypes.toProtocol(listener),
             address,
             name,

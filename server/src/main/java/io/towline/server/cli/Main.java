@@ -45,6 +45,8 @@ public final class Main {
           default -> throw failure;
         };
     errorOutput.println("towline: " + message);
-    return failure instanceof ConfigException ? Failures.EXIT_USAGE : Failures.EXIT_FAILURE;
+    return failure instanceof ConfigException error
+        ? Failures.getExitStatus(error)
+        : Failures.EXIT_FAILURE;
   }
 }

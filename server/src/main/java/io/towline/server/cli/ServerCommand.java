@@ -89,17 +89,20 @@ final class ServerCommand implements Callable<Integer> {
 
   /** A node with partial state must not answer, and shutdown hooks would act on that state. */
   private static void haltProcess(Thread thread, Throwable failure) {
-    boolean isConfigError = failure instanceof ConfigException;
     try {
       Logger log = LoggerFactory.getLogger(ServerCommand.class);
-      if (isConfigError) {
+      if (failure instanceof ConfigException) {
         log.error("Halting: {}", failure.getMessage());
       } else {
         log.error("Halting after a failure in thread {}", thread.getName(), failure);
       }
       LogConfigurator.flushAndStop();
     } finally {
-      Runtime.getRuntime().halt(isConfigError ? Failures.EXIT_USAGE : EXIT_INTERNAL_ERROR);
+      Runtime.getRuntime()
+          .halt(
+              failure instanceof ConfigException error
+                  ? Failures.getExitStatus(error)
+                  : EXIT_INTERNAL_ERROR);
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.towline.server.exit;
 
+import io.towline.config.ConfigException;
+import io.towline.config.ProviderException;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
@@ -13,6 +15,11 @@ public final class Failures {
   public static final int EXIT_USAGE = 2;
 
   private Failures() {}
+
+  /** A service manager restarts a node after any status but {@link #EXIT_USAGE}. */
+  public static int getExitStatus(ConfigException error) {
+    return error instanceof ProviderException ? EXIT_FAILURE : EXIT_USAGE;
+  }
 
   /**
    * Returns a message for the user. That of a file system exception may be a bare path, so its

@@ -12,6 +12,7 @@ import io.towline.network.Exchange;
 import io.towline.network.Futures;
 import io.towline.network.PrincipalBuilder;
 import io.towline.network.SecurityProtocol;
+import io.towline.network.sasl.RetriableSaslFailure;
 import io.towline.network.sasl.SaslFailure;
 import io.towline.network.sasl.SaslMechanism;
 import io.towline.network.sasl.SaslServerConfig;
@@ -228,7 +229,9 @@ final class ConnectionIdentity {
         (step, failure) -> {
           if (failure != null) {
             Throwable cause = Futures.unwrapFailure(failure);
-            if (cause instanceof TimeoutException || cause instanceof RejectedExecutionException) {
+            if (cause instanceof RetriableSaslFailure
+                || cause instanceof TimeoutException
+                || cause instanceof RejectedExecutionException) {
               // Clients retry after a disconnect, but not after a refusal.
               reject(String.valueOf(cause.getMessage()));
               return;
@@ -255,7 +258,7 @@ final class ConnectionIdentity {
     }
     var result =
         new PrincipalBuilder.SaslResult(
-            requireNonNull(mechanism).saslName(), step.principal(), step.server());
+            requireNonNull(mechanism).saslName(), step.principal(), step.server(), step.token());
     return builder
         .buildPrincipal(caller.address(), tlsSession, result)
         .thenApply(built -> new EvaluatedStep(step, built));

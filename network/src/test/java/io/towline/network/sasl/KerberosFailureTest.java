@@ -2,7 +2,6 @@ package io.towline.network.sasl;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.towline.config.plugin.PluginExecutor;
@@ -11,20 +10,21 @@ import java.time.Instant;
 import java.util.Date;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.security.auth.Subject;
 import javax.security.auth.callback.CallbackHandler;
 import javax.security.auth.kerberos.KerberosPrincipal;
 import javax.security.auth.kerberos.KerberosTicket;
-import javax.security.auth.login.LoginException;
 import javax.security.auth.spi.LoginModule;
 import javax.security.sasl.SaslException;
 import javax.security.sasl.SaslServer;
 import org.ietf.jgss.GSSException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Open bugs. The final assertion of each test is the correct behavior, and is expected to fail. */
-class KnownKerberosBugsTest {
+class KerberosFailureTest {
   private static final AtomicInteger LOGIN_COUNT = new AtomicInteger();
   private static final CompletableFuture<Boolean> RENEWAL_START = new CompletableFuture<>();
   private static final CompletableFuture<Boolean> KDC_RESPONSE = new CompletableFuture<>();
@@ -69,24 +69,35 @@ class KnownKerberosBugsTest {
 
   // journal/bugs/network/N-696-provider-differences.md
   @Test
-  void returnsNoExpiredTicketDuringARenewal() throws LoginException {
+  void returnsNoExpiredTicketDuringARenewal() throws Exception {
     var login = new KerberosSubject(SlowLoginModule.class.getName(), Map.of());
-    var renewal = CompletableFuture.supplyAsync(login::getSubject, Thread::startVirtualThread);
+    var first = new FutureTask<>(login::getSubject);
+    Thread.startVirtualThread(first);
     assertThat(RENEWAL_START).succeedsWithin(120, SECONDS);
 
-    var concurrent = CompletableFuture.supplyAsync(login::getSubject, Thread::startVirtualThread);
-    concurrent.copy().completeOnTimeout(null, 120, SECONDS).join();
+    var second = new FutureTask<>(login::getSubject);
+    Thread thread = Thread.startVirtualThread(second);
+    while (thread.isAlive() && thread.getState() != Thread.State.WAITING) {
+      Thread.yield();
+    }
     KDC_RESPONSE.complete(true);
-    assertThat(hasCurrentTicket(renewal.join())).isTrue();
-    boolean isCurrent = hasCurrentTicket(concurrent.join());
 
-    assertThatThrownBy(() -> assertThat(isCurrent).isTrue()).isInstanceOf(AssertionError.class);
+    assertThat(hasCurrentTicket(first.get())).isTrue();
+    assertThat(hasCurrentTicket(second.get())).isTrue();
+    assertThat(LOGIN_COUNT).hasValue(2);
   }
 
   // journal/bugs/network/N-696-provider-differences.md
-  @Test
-  void reportsNoFatalErrorForASuspectedReplay() {
-    var replay = new GSSException(GSSException.FAILURE, -1, "Request is a replay (34)");
+  @ParameterizedTest
+  @CsvSource({
+    "Client not yet valid - try again later (21), true",
+    "Ticket not yet valid (33), true",
+    "Request is a replay (34), true",
+    "Clock skew too great (37), false",
+    "Invalid argument (400) - name (34), false"
+  })
+  void refusesALoginOnlyForAPermanentError(String reason, boolean isRetriable) {
+    var error = new GSSException(GSSException.FAILURE, -1, reason);
     var server =
         (SaslServer)
             Proxy.newProxyInstance(
@@ -96,7 +107,7 @@ class KnownKerberosBugsTest {
                   if (method.getName().equals("getMechanismName")) {
                     return "GSSAPI";
                   }
-                  throw new SaslException("GSS initiate failed", replay);
+                  throw new SaslException("GSS initiate failed", error);
                 });
     var authenticator =
         new JdkAuthenticator(
@@ -104,11 +115,10 @@ class KnownKerberosBugsTest {
 
     Throwable failure = catchThrowable(authenticator.startExchange().evaluate(new byte[1])::join);
     authenticator.close();
-    assertThat(failure).hasStackTraceContaining("Request is a replay");
 
-    // The client gets SASL_AUTHENTICATION_FAILED for a SaslFailure, and does not retry.
-    assertThatThrownBy(() -> assertThat(failure.getCause()).isNotInstanceOf(SaslFailure.class))
-        .isInstanceOf(AssertionError.class);
+    assertThat(failure.getCause())
+        .isInstanceOf(isRetriable ? RetriableSaslFailure.class : SaslFailure.class)
+        .hasMessageContaining(reason);
   }
 
   private static boolean hasCurrentTicket(Subject subject) {
