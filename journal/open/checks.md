@@ -28,7 +28,7 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 - Transactions stopped for over 2 minutes, once, when open and aborted ones had filled their half of `producer_state`. By reading, the refused ones time out and add aborted ranges, so the state can last until retention.
 - A broker's loss stopped an exactly-once group for 70 s, once, while the survivors held twice `group_state`. Every transactional offset commit counts as growth.
 - A KIP-848 consumer reported a revocation 6 s after another's assignment, 6 times in 270. That was not traced.
-- A follower below its stock leader's start offset never joins the ISR if brokers lack `Describe` on the topic, as on stock. `preflight` does not warn, and the log hides the denial.
+- A follower below its stock leader's start offset never joins the ISR if brokers lack `Describe` on the topic, as on stock. `preflight` warns, but the log hides the denial.
 - By reading, a late InitializeShareGroupState after a deletion leaves state that fences a stock coordinator which creates that group again.
 - Just after its restart beside stock replicas, a Towline broker answered four retries of older batches of a deleted range with OUT_OF_ORDER_SEQUENCE_NUMBER ([check](../checks/order-and-rollback-fixes.md)).
   That is probably the limit of a described producer state. It was neither confirmed nor compared with 0.4.0.
@@ -52,7 +52,4 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 T-685 and T-686 have unit or simulator tests, but were never run with a real client.
 These leads come from the source of 0.4.0. They have no test, and were not checked against later changes.
 
-- A failed update of a quota callback loses its removals, and a connection's first ShareFetch has no callback quota.
-- A client's ListGroups or OffsetForLeaderEpoch uses the authorizer threads that are reserved for nodes, so a slow plug-in lets clients delay a peer's first grant.
-- `preflight` passes a `towline.http.listener` that cannot be bound. The start then converts the logs and exits with 2.
 - Readmission after a zone's pause was changed by reading, and has not run on 1,000 real brokers.

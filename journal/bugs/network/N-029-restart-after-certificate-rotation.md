@@ -1,4 +1,4 @@
-# N-29: no restart after a dynamic certificate rotation (partly open)
+# N-29: no restart after a dynamic certificate rotation
 
 - **Found by:** an independent test of operations.
 - **Symptom:** `listener.name.controller.ssl.keystore.location` was set dynamically, and the certificate in the properties file later expired.
@@ -11,13 +11,14 @@
   trust store rejects the file's: the JDK accepts an expired certificate that is itself a trust anchor. Commands that take the node's file choose alike.
 - **Regression:** In an independent test, an outdated stored trust store replaced the file's correct one, on a listener that requests no client certificate, and the broker exited.
   The file now wins if it alone trusts an authority, other than an issuer of its expired certificate. If such a file's certificate is requested, the file must be corrected, as before the fix.
-  A file that trusts only that issuer still loses to the stored stores, also if the controllers have returned to that issuer.
 - **Test:** `ExpiredCertificateTest.everyNodeRestartsWithItsDynamicKeyStore`, `StartUpStoresTest`.
 - **Cost:** The controller listener's stores load twice at start-up. With an expired certificate, the metadata is replayed once more.
 - **Same kind:** [N-31](N-031-conversion-with-expired-certificate.md).
 - **Limit:** A node cannot use a setting that its disk lacks. A broker writes its copy of the metadata once a minute and at a clean stop.
-- **Open:** The file's certificate has not expired, but the quorum no longer trusts its issuer. Locally that equals a corrected file beside outdated stored settings, which must start.
-  Left to try: a handshake with both stores before the choice, which helps only while a controller runs.
-  Expected to fail: the first case of `SecuredClusterTest.reachesTheQuorumWithEitherItsStaticOrItsDynamicKeyStore`. It requires the TLS alert, and a start once only the file's key store is replaced.
-- **Also open,** from an independent test of the rule for authorities: a retired authority that only the file trusts passes for a new one, so the expired certificate stays.
-  Left to try: take the stored key store, and choose only the trust store by that rule. Expected to fail: `StartUpStoresTest.replacesAnExpiredCertificateBesideARetiredAuthority`.
+- **Second fix,** for a certificate that has not expired but is no longer trusted. Locally that equals a corrected file beside outdated stored settings, so `QuorumTlsProbe` asks the controllers:
+  if one refuses the selected stores and none accepts them, the node takes the stored or the file's stores that one accepts. It still chooses once, and never leaves stores that work.
+  - **Cost:** one TLS handshake and ApiVersions with each controller at a start, and for each command that takes a node's file. That takes 3 s if none accepts and one is silent.
+  - **Limit:** the probe needs a running controller. Without one the local rule decides, and a node that then cannot join needs another restart.
+  - **Test:** the first case of `SecuredClusterTest.reachesTheQuorumWithEitherItsStaticOrItsDynamicKeyStore`.
+- **Third fix,** after an independent test of the rule for authorities: a retired authority that only the file trusts passed for a new one, so the expired certificate stayed. The node now takes the stored key store
+  with the file's trust store, if that accepts it. Test: `StartUpStoresTest.replacesAnExpiredCertificateBesideARetiredAuthority`.

@@ -21,6 +21,7 @@ import io.towline.node.security.ClusterSecurity;
 import io.towline.protocol.extension.BuildId;
 import io.towline.raft.RaftNode;
 import io.towline.raft.driver.RaftDriver;
+import io.towline.server.http.HttpAddressCheck;
 import io.towline.server.inspect.ConversionCheck;
 import io.towline.server.inspect.StoredTlsSettings;
 import io.towline.server.logging.LogbackLevels;
@@ -76,10 +77,11 @@ public final class Node implements AutoCloseable {
     Set<Role> roles = config.get(NodeSettings.PROCESS_ROLES);
     NodePlugins.checkClasses(config);
     var security = new ClusterSecurity(config);
-    network = new NettyNetwork(StoredTlsSettings.replaceExpiredStores(config), security);
+    network = new NettyNetwork(StoredTlsSettings.selectQuorumStores(config), security);
     directories = new NodeDirectories(config);
     Broker predecessor = null;
     if (!NodeDirectories.listStockDirectories(config).isEmpty()) {
+      HttpAddressCheck.requireFreeAddress(config);
       // A conversion would discard what stock knows about the remote segments of a tiered topic.
       predecessor =
           ConversionCheck.requireAdmission(config, directories.getMetadataIdentity().clusterId());

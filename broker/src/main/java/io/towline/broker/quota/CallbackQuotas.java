@@ -11,9 +11,11 @@ import io.towline.network.Caller;
 import io.towline.network.Exchange;
 import io.towline.node.plugin.QuotaCallback;
 import io.towline.protocol.ApiKey;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
@@ -24,14 +26,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The quotas that a plug-in has given one connection. They are fetched again in the background, so
- * only a client's first Produce or Fetch waits for the plug-in. All state belongs to the
- * connection's event loop.
+ * only a client's first Produce, Fetch or ShareFetch waits for the plug-in. All state belongs to
+ * the connection's event loop.
  */
 final class CallbackQuotas {
   private static final Logger LOG = LoggerFactory.getLogger(CallbackQuotas.class);
   private static final AttributeKey<CallbackQuotas> KEY =
       AttributeKey.valueOf(CallbackQuotas.class, "quotas");
   private static final long MAX_AGE_NANOS = SECONDS.toNanos(1);
+  private static final Set<ApiKey> BYTE_RATE_APIS =
+      EnumSet.of(ApiKey.PRODUCE, ApiKey.FETCH, ApiKey.SHARE_FETCH);
   private static final List<String> QUOTA_KEYS =
       Stream.of(
               QuotaTracker.Kind.PRODUCED_BYTES,
@@ -62,8 +66,7 @@ final class CallbackQuotas {
     }
     CallbackQuotas state = attribute.get();
     CompletableFuture<Map<String, ClientQuota>> latest = state.refresh(callback, exchange.caller());
-    if (state.quotas != null
-        || (exchange.api() != ApiKey.PRODUCE && exchange.api() != ApiKey.FETCH)) {
+    if (state.quotas != null || !BYTE_RATE_APIS.contains(exchange.api())) {
       // Other nodes send requests of the remaining APIs too, which no plug-in may delay.
       handler.accept(requireNonNullElse(state.quotas, Map.of()));
       return;

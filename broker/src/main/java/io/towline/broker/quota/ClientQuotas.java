@@ -26,7 +26,6 @@ import java.net.InetAddress;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -45,9 +44,8 @@ public final class ClientQuotas implements ApiRegistry {
   private static final AttributeKey<Limits> LIMITS =
       AttributeKey.valueOf(ClientQuotas.class, "limits");
 
-  /** Whether a connection's latest Fetch was refused the full allowance of its quota. */
-  private static final AttributeKey<AtomicBoolean> IS_FETCH_REFUSED =
-      AttributeKey.valueOf(ClientQuotas.class, "isFetchRefused");
+  private static final AttributeKey<QuotaFetcher> FETCHER =
+      AttributeKey.valueOf(ClientQuotas.class, "fetcher");
 
   private final Server server;
   private final Supplier<MetadataImage> images;
@@ -135,27 +133,20 @@ public final class ClientQuotas implements ApiRegistry {
     if (throttleMs > 0) {
       exchange.connection().throttle(throttleMs);
     }
+    QuotaFetcher fetcher = exchange.connection().getOrCreateAttribute(FETCHER, QuotaFetcher::new);
     handler.accept(
-        new ThrottledExchange<>(
-            exchange,
-            fetchLimit == null ? exchange.memory() : limitResponse(exchange, fetchLimit),
-            throttleMs,
-            sizeBytes -> tracker.charge(fetchLimit, sizeBytes, System.nanoTime())));
+        fetchLimit == null
+            ? new ThrottledExchange<>(exchange, exchange.memory(), throttleMs, _ -> 0)
+            : new ThrottledExchange<>(
+                exchange,
+                new QuotaLimitedMemory(
+                    exchange.memory(),
+                    () -> tracker.getAllowance(fetchLimit, fetcher, System.nanoTime())),
+                throttleMs,
+                sizeBytes ->
+                    tracker.chargeFetch(fetchLimit, fetcher, sizeBytes, System.nanoTime())));
     long endNanos = System.nanoTime();
     tracker.charge(limits.time(), (double) (endNanos - startNanos) / NANOS_PER_TIME_UNIT, endNanos);
-  }
-
-  private QuotaLimitedMemory limitResponse(Exchange<?, ?> exchange, QuotaTracker.Limit limit) {
-    AtomicBoolean isRefused =
-        exchange.connection().getOrCreateAttribute(IS_FETCH_REFUSED, AtomicBoolean::new);
-    boolean wasRefused = isRefused.get();
-    return new QuotaLimitedMemory(
-        exchange.memory(),
-        () -> {
-          int allowanceBytes = tracker.getAllowance(limit, wasRefused, System.nanoTime());
-          isRefused.set(allowanceBytes <= Math.ceil(limit.ratePerSecond()));
-          return allowanceBytes;
-        });
   }
 
   /** Such a request has no user yet, so anybody could overdraw the account that it would use. */

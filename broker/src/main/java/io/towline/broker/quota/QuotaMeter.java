@@ -2,6 +2,7 @@ package io.towline.broker.quota;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.node.TokenBucket;
+import org.jspecify.annotations.Nullable;
 
 /** The token bucket and the usage totals of one quota account. Thread-safe. */
 final class QuotaMeter {
@@ -20,6 +21,8 @@ final class QuotaMeter {
   @GuardedBy("this")
   private long totalThrottleMs;
 
+  private volatile @Nullable FetchQueue fetchQueue;
+
   QuotaMeter(double ratePerSecond, double burstSeconds, long nowNanos) {
     bucket = new TokenBucket(ratePerSecond, burstSeconds, nowNanos);
   }
@@ -37,6 +40,18 @@ final class QuotaMeter {
     throttleCount += throttleMs > 0 ? 1 : 0;
     totalThrottleMs += throttleMs;
     return throttleMs;
+  }
+
+  /** Returns null if no fetcher has waited yet, as for most accounts. */
+  @Nullable FetchQueue findFetchQueue() {
+    return fetchQueue;
+  }
+
+  synchronized FetchQueue getOrCreateFetchQueue() {
+    if (fetchQueue == null) {
+      fetchQueue = new FetchQueue();
+    }
+    return fetchQueue;
   }
 
   synchronized boolean isChargedSince(long timeNanos) {

@@ -1,5 +1,6 @@
 package io.towline.broker.quota;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -103,17 +104,49 @@ final class QuotaTracker {
 
   /**
    * Returns the units that one response may use: none while the account is overdrawn. All of its
-   * clients resume at the same time, and the fastest overdraws it again, so one that {@code
-   * wasRefused} gets a second of the rate, up to a debt of two bursts.
+   * clients resume at the same time, and the fastest overdraws it again, so one that was refused
+   * gets a second of the rate, up to a debt of two bursts. That debt includes a second for each
+   * fetcher that has waited longer.
    */
-  int getAllowance(Limit limit, boolean wasRefused, long nowNanos) {
-    int delayMs = getOrCreateMeter(limit, nowNanos).getDelayMs(nowNanos);
+  int getAllowance(Limit limit, QuotaFetcher fetcher, long nowNanos) {
+    QuotaMeter meter = getOrCreateMeter(limit, nowNanos);
+    int delayMs = meter.getDelayMs(nowNanos);
+    int allowanceBytes = 0;
     if (delayMs == 0) {
-      return (int) Math.ceil(limit.ratePerSecond() * burstSeconds);
+      allowanceBytes = (int) Math.ceil(limit.ratePerSecond() * burstSeconds);
+    } else if (fetcher.wasRefused) {
+      int shareCount = (int) Math.floor(2 * burstSeconds - delayMs / 1000.0) + 1;
+      FetchQueue queue = meter.findFetchQueue();
+      if ((queue == null ? 0 : queue.countPredecessors(fetcher, shareCount, nowNanos))
+          < shareCount) {
+        allowanceBytes = (int) Math.ceil(limit.ratePerSecond());
+      }
     }
-    return wasRefused && delayMs <= burstSeconds * SECONDS.toMillis(2)
-        ? (int) Math.ceil(limit.ratePerSecond())
-        : 0;
+    fetcher.allowanceBytes = allowanceBytes;
+    return allowanceBytes;
+  }
+
+  /**
+   * Charges the response to a Fetch, and returns the throttle time in milliseconds. A fetcher joins
+   * the queue only at its second refusal, so a client that always reconnects delays nobody.
+   */
+  int chargeFetch(Limit limit, QuotaFetcher fetcher, long sizeBytes, long nowNanos) {
+    int throttleMs = charge(limit, (double) sizeBytes, nowNanos);
+    int allowanceBytes = fetcher.allowanceBytes;
+    if (allowanceBytes < 0) {
+      return throttleMs;
+    }
+    QuotaMeter meter = getOrCreateMeter(limit, nowNanos);
+    FetchQueue queue = meter.findFetchQueue();
+    if (allowanceBytes == 0 && fetcher.wasRefused) {
+      long absenceMs = throttleMs + (long) (burstSeconds * 1000);
+      meter.getOrCreateFetchQueue().addFetcher(fetcher, nowNanos + MILLISECONDS.toNanos(absenceMs));
+    } else if (queue != null) {
+      queue.removeFetcher(fetcher);
+    }
+    fetcher.wasRefused = allowanceBytes <= Math.ceil(limit.ratePerSecond());
+    fetcher.allowanceBytes = -1;
+    return throttleMs;
   }
 
   QuotaStatus getStatus(long nowNanos) {

@@ -11,7 +11,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class QuotaTrackerTest {
   private static final QuotaTracker.Kind KIND = QuotaTracker.Kind.PRODUCED_BYTES;
@@ -82,11 +86,75 @@ final class QuotaTrackerTest {
     setQuota(List.of(createClient(null)), 1000);
     QuotaTracker.Limit limit = findLimit("alice", "app");
     tracker.charge(limit, 20_000, 0);
-    assertThat(tracker.getAllowance(limit, /* wasRefused= */ false, 0)).isZero();
-    assertThat(tracker.getAllowance(limit, /* wasRefused= */ true, 0)).isEqualTo(1000);
+    var fetcher = new QuotaFetcher();
+    assertThat(tracker.getAllowance(limit, fetcher, 0)).isZero();
+    tracker.chargeFetch(limit, fetcher, 0, 0);
+    assertThat(tracker.getAllowance(limit, fetcher, 0)).isEqualTo(1000);
 
     tracker.charge(limit, 10_001, 0);
-    assertThat(tracker.getAllowance(limit, /* wasRefused= */ true, 0)).isZero();
+    assertThat(tracker.getAllowance(limit, fetcher, 0)).isZero();
+  }
+
+  // journal/bugs/network/N-026-shared-quota-starvation.md
+  @ParameterizedTest
+  @CsvSource({"10, 150000", "40, 150000", "200, 600000"})
+  void servesEachConsumerOfOneQuota(int consumerCount, int durationMs) {
+    long[] fetchedBytes = simulateFetchedBytes(consumerCount, durationMs);
+
+    assertThat(fetchedBytes).doesNotContain(0);
+    // The first burst, and a debt of two bursts and one share.
+    assertThat(LongStream.of(fetchedBytes).sum())
+        .isBetween(100L * durationMs, 100L * (durationMs + 31_000));
+  }
+
+  @Test
+  void servesOthersAfterTheWaitingConsumersHaveDisconnected() {
+    setQuota(List.of(createClient(null)), 1000);
+    QuotaTracker.Limit limit = findLimit("alice", "app");
+    tracker.charge(limit, 40_000, 0);
+    var remaining = new QuotaFetcher();
+    for (QuotaFetcher fetcher :
+        Stream.concat(Stream.generate(QuotaFetcher::new).limit(30), Stream.of(remaining))
+            .toList()) {
+      for (int attempt = 0; attempt < 2; attempt++) {
+        tracker.chargeFetch(limit, fetcher, tracker.getAllowance(limit, fetcher, 0), 0);
+      }
+    }
+    assertThat(tracker.getAllowance(limit, remaining, MILLISECONDS.toNanos(20_000))).isZero();
+
+    long laterNanos = MILLISECONDS.toNanos(60_000);
+    tracker.charge(limit, 20_000, laterNanos);
+
+    assertThat(tracker.getAllowance(limit, remaining, laterNanos)).isEqualTo(1000);
+  }
+
+  /**
+   * Returns the bytes that each consumer gets in {@code durationMs} of simulated time. Each takes
+   * its whole allowance, and consumer {@code index} resumes {@code index + 1} ms after its
+   * throttle.
+   */
+  private static long[] simulateFetchedBytes(int consumerCount, int durationMs) {
+    var shared = new QuotaTracker(10, /* heapBytes= */ 16 << 20);
+    var account = new QuotaTracker.Account(QuotaTracker.Kind.FETCHED_BYTES, "alice", null);
+    var limit = new QuotaTracker.Limit(account, 100_000);
+    var fetchedBytes = new long[consumerCount];
+    var resumeTimesMs = new long[consumerCount];
+    List<QuotaFetcher> fetchers = Stream.generate(QuotaFetcher::new).limit(consumerCount).toList();
+    for (long nowMs = 0; nowMs < durationMs; nowMs++) {
+      for (int index = 0; index < consumerCount; index++) {
+        if (resumeTimesMs[index] <= nowMs) {
+          long nowNanos = MILLISECONDS.toNanos(nowMs);
+          int allowanceBytes = shared.getAllowance(limit, fetchers.get(index), nowNanos);
+          fetchedBytes[index] += allowanceBytes;
+          resumeTimesMs[index] =
+              nowMs
+                  + shared.chargeFetch(limit, fetchers.get(index), allowanceBytes, nowNanos)
+                  + index
+                  + 1;
+        }
+      }
+    }
+    return fetchedBytes;
   }
 
   private QuotaTracker.Limit findLimit(String user, String clientId) {

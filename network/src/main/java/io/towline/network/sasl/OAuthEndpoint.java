@@ -16,7 +16,6 @@ import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.HttpsURLConnection;
@@ -44,7 +43,7 @@ final class OAuthEndpoint {
   private final int connectTimeoutMs;
   private final int readTimeoutMs;
   private final @Nullable SSLSocketFactory socketFactory;
-  private final Set<CompletableFuture<String>> pendingReads = ConcurrentHashMap.newKeySet();
+  private final Map<Thread, CompletableFuture<String>> pendingReads = new ConcurrentHashMap<>();
 
   /** The {@code ssl.} keys among {@code jaasOptions} configure HTTPS, as on stock. */
   OAuthEndpoint(Config config, Setting<String> setting, Map<String, String> jaasOptions) {
@@ -83,7 +82,6 @@ final class OAuthEndpoint {
    */
   CompletableFuture<String> readText(@Nullable Form form) {
     var text = new CompletableFuture<String>();
-    pendingReads.add(text);
     Thread reader =
         Thread.startVirtualThread(() -> {
           try {
@@ -92,10 +90,11 @@ final class OAuthEndpoint {
             text.completeExceptionally(e);
           }
         });
+    pendingReads.put(reader, text);
     // Each byte restarts the socket's read timeout. The interrupt closes the socket.
     return text.orTimeout((long) connectTimeoutMs + readTimeoutMs, MILLISECONDS)
         .whenComplete((_, _) -> {
-          pendingReads.remove(text);
+          pendingReads.remove(reader);
           if (!reader.equals(Thread.currentThread())) {
             reader.interrupt();
           }
@@ -103,7 +102,7 @@ final class OAuthEndpoint {
   }
 
   void close() {
-    pendingReads.forEach(text -> text.cancel(false));
+    pendingReads.values().forEach(text -> text.cancel(false));
   }
 
   @Override

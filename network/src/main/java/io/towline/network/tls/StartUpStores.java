@@ -6,6 +6,7 @@ import io.towline.network.Listeners;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.function.Supplier;
 import javax.net.ssl.X509TrustManager;
@@ -21,7 +22,7 @@ public final class StartUpStores {
   /**
    * Returns {@code storedConfig} if it replaces an expired certificate of {@code fileConfig}, and
    * otherwise {@code fileConfig}. The stored settings can be outdated, so they never replace a
-   * certificate that peers may still accept.
+   * certificate that peers may still accept, nor a trust store that may be the later one.
    *
    * @param storedConfig {@code fileConfig} with the dynamic stores of the node's previous run
    */
@@ -44,17 +45,25 @@ public final class StartUpStores {
       // The JDK accepts an expired certificate that is itself in the trust store.
       if (stored.findExpiry().filter(now::isBefore).isPresent()
           && !StoreChange.isTrusted(file, stored, StoreChange.Usage.CLIENT)
-          && !hasNewAuthority(file, stored)) {
+          && (!hasNewAuthority(file, stored)
+              || StoreChange.isTrusted(stored, file, StoreChange.Usage.CLIENT))) {
         LOG.warn(
             "The certificate of {} in {} has expired; using the stored dynamic TLS stores",
             listenerName,
             fileConfig.source());
-        return candidate;
+        return hasNewAuthority(file, stored) ? restoreTrustStore(candidate, fileConfig) : candidate;
       }
     } catch (ConfigException e) {
       LOG.warn("Cannot load the stored dynamic TLS stores of {}: {}", listenerName, e.getMessage());
     }
     return fileConfig;
+  }
+
+  private static Config restoreTrustStore(Config storedConfig, Config fileConfig) {
+    var values = new HashMap<>(storedConfig.values());
+    values.keySet().removeIf(key -> key.contains("ssl.truststore."));
+    fileConfig.values().forEach(values::putIfAbsent);
+    return new Config(fileConfig.source(), values);
   }
 
   /**

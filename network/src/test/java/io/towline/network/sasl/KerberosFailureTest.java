@@ -78,7 +78,7 @@ class KerberosFailureTest {
     var second = new FutureTask<>(login::getSubject);
     Thread thread = Thread.startVirtualThread(second);
     while (thread.isAlive() && thread.getState() != Thread.State.WAITING) {
-      Thread.yield();
+      Thread.sleep(1);
     }
     KDC_RESPONSE.complete(true);
 

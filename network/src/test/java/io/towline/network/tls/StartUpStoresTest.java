@@ -2,7 +2,6 @@ package io.towline.network.tls;
 
 import static java.time.temporal.ChronoUnit.DAYS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
@@ -43,7 +42,7 @@ class StartUpStoresTest {
         .isSameAs(file);
   }
 
-  // Expected to fail: journal/bugs/network/N-029-restart-after-certificate-rotation.md
+  // journal/bugs/network/N-029-restart-after-certificate-rotation.md
   @Test
   void replacesAnExpiredCertificateBesideARetiredAuthority() throws Exception {
     String trustedCertificates =
@@ -52,10 +51,10 @@ class StartUpStoresTest {
         createConfig(issueCertificate(authority, -1), authority)
             .withOverrides(Map.of("ssl.truststore.certificates", trustedCertificates));
     Config stored = createConfig(issueCertificate(authority, 1), authority);
-    String key = selectConfig(file, stored).values().get("ssl.keystore.key");
 
-    assertThatThrownBy(() -> assertThat(key).isEqualTo(stored.values().get("ssl.keystore.key")))
-        .isInstanceOf(AssertionError.class);
+    assertThat(selectConfig(file, stored).values())
+        .containsEntry("ssl.keystore.key", stored.values().get("ssl.keystore.key"))
+        .containsEntry("ssl.truststore.certificates", trustedCertificates);
   }
 
   @Test

@@ -133,12 +133,21 @@ final class AuthorizerPlugin implements AutoCloseable {
    */
   CompletableFuture<Map<Check, Boolean>> decideChecks(
       RequestInfo request, Map<Check, Boolean> checks) {
+    return decideChecks(clientExecutor, request, checks);
+  }
+
+  /** Decides on the threads that are reserved for the requests of nodes. */
+  CompletableFuture<Map<Check, Boolean>> decideNodeChecks(
+      RequestInfo request, Map<Check, Boolean> checks) {
+    return decideChecks(nodeExecutor, request, checks);
+  }
+
+  private CompletableFuture<Map<Check, Boolean>> decideChecks(
+      PluginExecutor executor, RequestInfo request, Map<Check, Boolean> checks) {
     if (getStartup(request.listenerName()).state() != Future.State.SUCCESS) {
       return CompletableFuture.failedFuture(new AuthorizerNotReadyException());
     }
-    return callPlugin(
-            checks.containsKey(Check.CLUSTER_ACTION) ? nodeExecutor : clientExecutor,
-            _ -> askPlugin(request, checks))
+    return callPlugin(executor, _ -> askPlugin(request, checks))
         .whenComplete((_, failure) -> {
           if (failure != null && !isStarting(failure)) {
             LOG.warn(

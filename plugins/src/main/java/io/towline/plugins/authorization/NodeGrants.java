@@ -54,6 +54,17 @@ final class NodeGrants {
                   ApiKey.DESCRIBE_QUORUM))
           .collect(Collectors.toCollection(() -> EnumSet.noneOf(ApiKey.class)));
 
+  /**
+   * The APIs of clients whose handlers ask for CLUSTER_ACTION only to recognize a node. A denial is
+   * not remembered, so each such request of a client needs a call.
+   */
+  private static final Set<ApiKey> CLIENT_APIS =
+      EnumSet.of(
+          ApiKey.LIST_GROUPS,
+          ApiKey.LIST_TRANSACTIONS,
+          ApiKey.LIST_OFFSETS,
+          ApiKey.OFFSET_FOR_LEADER_EPOCH);
+
   private static final int MAX_GRANT_COUNT = 65_536;
   private static final CompletableFuture<Boolean> GRANTED = CompletableFuture.completedFuture(true);
 
@@ -161,8 +172,12 @@ final class NodeGrants {
 
   private CompletableFuture<Boolean> askPlugin(Key key, RequestInfo request, boolean logsDenial) {
     long version = aclVersion.get();
-    return plugin
-        .decideChecks(request, Map.of(Check.CLUSTER_ACTION, logsDenial))
+    Map<Check, Boolean> checks = Map.of(Check.CLUSTER_ACTION, logsDenial);
+    boolean isClient =
+        !grants.containsKey(key) && CLIENT_APIS.contains(ApiKey.findById(request.requestType()));
+    return (isClient
+            ? plugin.decideChecks(request, checks)
+            : plugin.decideNodeChecks(request, checks))
         .thenApply(decisions -> {
           if (!decisions.getOrDefault(Check.CLUSTER_ACTION, false)) {
             grants.remove(key);

@@ -20,9 +20,11 @@ import io.towline.plugins.PluginMonitoring;
 import io.towline.protocol.metadata.QuotaEntityPart;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -61,6 +63,14 @@ final class QuotaAdapter implements QuotaCallback, AutoCloseable {
   private final LatestValueFeed<HashTrie<QuotaEntity, SortedMap<String, Double>>> quotaFeed;
   private final @Nullable LatestValueFeed<MetadataImage> clusterFeed;
 
+  /** The quotas from which {@link #pendingQuotas} was derived. It belongs to the feed. */
+  private HashTrie<QuotaEntity, SortedMap<String, Double>> comparedQuotas = HashTrie.createEmpty();
+
+  /** The changes and removals that the plug-in has not taken. It belongs to the feed. */
+  private final Set<QuotaKey> pendingQuotas = new LinkedHashSet<>();
+
+  private record QuotaKey(QuotaEntity entity, String name) {}
+
   private record Entity(List<ConfigEntity> configEntities) implements ClientQuotaEntity {}
 
   private record EntityPart(String name, ClientQuotaEntity.ConfigEntityType entityType)
@@ -80,7 +90,7 @@ final class QuotaAdapter implements QuotaCallback, AutoCloseable {
                     metrics,
                     PluginSettings.QUOTA_CALLBACK,
                     config));
-    quotaFeed = new LatestValueFeed<>("quota-updates", config, 0, this::updateQuotas);
+    quotaFeed = new LatestValueFeed<>("quota-updates", config, 0, (_, next) -> updateQuotas(next));
     clusterFeed =
         readsCluster(callback)
             ? new LatestValueFeed<>(
@@ -159,35 +169,41 @@ final class QuotaAdapter implements QuotaCallback, AutoCloseable {
     }
   }
 
-  private void updateQuotas(
-      @Nullable HashTrie<QuotaEntity, SortedMap<String, Double>> delivered,
-      HashTrie<QuotaEntity, SortedMap<String, Double>> next) {
-    HashTrie<QuotaEntity, SortedMap<String, Double>> previous =
-        requireNonNullElse(delivered, HashTrie.createEmpty());
-    for (QuotaEntity entity : next.findChangedKeys(previous)) {
+  private void updateQuotas(HashTrie<QuotaEntity, SortedMap<String, Double>> next) {
+    for (QuotaEntity entity : next.findChangedKeys(comparedQuotas)) {
       if (entity.parts().stream().noneMatch(part -> part.entityType().equals(QuotaEntity.IP))) {
-        Map<String, Double> values = next.getOrDefault(entity, Collections.emptySortedMap());
-        Map<String, Double> previousValues =
-            previous.getOrDefault(entity, Collections.emptySortedMap());
-        TYPES.forEach((key, type) -> {
-          if (!Objects.equals(values.get(key), previousValues.get(key))) {
-            updateQuota(type, toEntity(entity), values.get(key));
-          }
-        });
+        TYPES.keySet().stream()
+            .map(name -> new QuotaKey(entity, name))
+            .filter(key -> !Objects.equals(findValue(next, key), findValue(comparedQuotas, key)))
+            .forEach(pendingQuotas::add);
       }
     }
+    comparedQuotas = next;
+    pendingQuotas.removeIf(key -> updateQuota(key, findValue(next, key)));
   }
 
-  /** As on stock, a value that the plug-in refuses does not keep the others from it. */
-  private void updateQuota(ClientQuotaType type, Entity entity, @Nullable Double value) {
+  private static @Nullable Double findValue(
+      HashTrie<QuotaEntity, SortedMap<String, Double>> quotas, QuotaKey key) {
+    return quotas.getOrDefault(key.entity(), Collections.emptySortedMap()).get(key.name());
+  }
+
+  /**
+   * Returns whether the plug-in has taken {@code value}. As on stock, a value that it refuses does
+   * not keep the others from it.
+   */
+  private boolean updateQuota(QuotaKey key, @Nullable Double value) {
+    ClientQuotaType type = requireNonNull(TYPES.get(key.name()));
+    Entity entity = toEntity(key.entity());
     try {
       if (value == null) {
         callback.removeQuota(type, entity);
       } else {
         callback.updateQuota(type, entity, value);
       }
+      return true;
     } catch (RuntimeException e) {
       LOG.warn("The quota callback has refused the {} quota of {}", type, entity, e);
+      return false;
     }
   }
 

@@ -23,6 +23,8 @@ import org.apache.kafka.server.authorizer.Action;
 import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
 import org.apache.kafka.server.authorizer.AuthorizationResult;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class NodeGrantsTest {
   private static final RequestInfo HEARTBEAT = describeRequest(ApiKey.BROKER_HEARTBEAT);
@@ -46,12 +48,13 @@ class NodeGrantsTest {
 
   private static volatile CompletableFuture<AuthorizationResult> answer;
 
-  /** Blocks until the test completes its answer. */
+  /** Allows a vote, and otherwise blocks until the test completes its answer. */
   public static final class ScriptedAuthorizer extends StandardAuthorizer {
     @Override
     public List<AuthorizationResult> authorize(
         AuthorizableRequestContext context, List<Action> actions) {
-      return List.of(answer.join());
+      return List.of(
+          context.requestType() == ApiKey.VOTE.id() ? AuthorizationResult.ALLOWED : answer.join());
     }
   }
 
@@ -134,6 +137,30 @@ class NodeGrantsTest {
       assertThat(grants.decideClusterAction(describeRequest(ApiKey.ENVELOPE), true).join())
           .isTrue();
       assertThat(grants.decideClusterAction(HEARTBEAT, true)).isCompletedWithValue(true);
+    }
+  }
+
+  // journal/bugs/network/N-871-clients-use-node-threads.md
+  @ParameterizedTest
+  @EnumSource(names = {"LIST_GROUPS", "OFFSET_FOR_LEADER_EPOCH"})
+  void decidesAFirstGrantWhileTheRequestsOfClientsHang(ApiKey api) {
+    try (var metrics = new Metrics();
+        var plugin = new AuthorizerPlugin(CONFIG, "cluster", metrics)) {
+      var grants = new NodeGrants(plugin, System::nanoTime);
+      answer = CompletableFuture.completedFuture(AuthorizationResult.DENIED);
+      assertThat(grants.decideClusterAction(HEARTBEAT, true).join()).isFalse();
+      answer = new CompletableFuture<>();
+      for (int index = 0; index < 100; index++) {
+        var _ = grants.decideClusterAction(describeRequest(api), false);
+      }
+
+      try {
+        assertThat(grants.decideClusterAction(describeRequest(ApiKey.VOTE), true))
+            .succeedsWithin(60, SECONDS)
+            .isEqualTo(true);
+      } finally {
+        answer.complete(AuthorizationResult.DENIED);
+      }
     }
   }
 

@@ -232,7 +232,7 @@ public final class ConversionCheck {
 
   static QuorumClient openQuorum(Config config, @Nullable String clusterId) {
     return new QuorumClient(
-        ToolClient.openWithNodeConfig(StoredTlsSettings.replaceExpiredStores(config)),
+        ToolClient.openWithNodeConfig(StoredTlsSettings.selectQuorumStores(config)),
         QuorumOptions.getControllerAddresses(config),
         clusterId);
   }

@@ -85,17 +85,22 @@ final class ListenerProbe {
       socket.setSoTimeout(TIMEOUT_MS);
       Socket transport =
           protocol.usesTls() ? tlsClient.wrapSocket(socket, endpoint.host()) : socket;
-      Channels.newChannel(transport.getOutputStream()).write(createApiVersionsRequest().flip());
-      // The size of an ApiVersions response starts with a zero byte.
-      return transport.getInputStream().read() == 0;
+      return exchangeApiVersions(transport, ClientIds.DISK_PROBE);
     } catch (IOException | GeneralSecurityException _) {
       return false;
     }
   }
 
+  /** Returns whether a response arrives. */
+  static boolean exchangeApiVersions(Socket socket, String clientId) throws IOException {
+    Channels.newChannel(socket.getOutputStream())
+        .write(createApiVersionsRequest(clientId.getBytes(UTF_8)).flip());
+    // The size of an ApiVersions response starts with a zero byte.
+    return socket.getInputStream().read() == 0;
+  }
+
   /** Version 0 has an empty body, and precedes SASL authentication. */
-  private static ByteBuffer createApiVersionsRequest() {
-    byte[] clientId = ClientIds.DISK_PROBE.getBytes(UTF_8);
+  private static ByteBuffer createApiVersionsRequest(byte[] clientId) {
     int headerBytes = 10 + clientId.length;
     return ByteBuffer.allocate(Integer.BYTES + headerBytes)
         .putInt(headerBytes)

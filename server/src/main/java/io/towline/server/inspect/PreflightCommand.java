@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.towline.broker.lifecycle.StockFeatureCheck;
 import io.towline.config.Config;
+import io.towline.config.ConfigException;
 import io.towline.config.ConfigFile;
 import io.towline.config.NodeSettings;
 import io.towline.metadata.MetadataImage;
@@ -20,6 +21,7 @@ import io.towline.protocol.message.common.ApiVersionsResponse;
 import io.towline.server.client.QuorumClient;
 import io.towline.server.client.RequestException;
 import io.towline.server.client.ToolClient;
+import io.towline.server.http.HttpAddressCheck;
 import io.towline.server.setup.MetadataLogLocation;
 import io.towline.server.setup.NodeDirectories;
 import io.towline.server.setup.SettingCatalog;
@@ -74,6 +76,7 @@ public final class PreflightCommand implements Callable<Integer> {
           findings.runCheck("disk latency", () -> DiskChecks.measureSync(directory, findings));
         }
       }
+      findings.runCheck("http", () -> checkHttpAddress(config));
       findings.runCheck("witness", () -> checkWitness(config));
       if (findings.runCheck("security", () -> checkSecurity(config))) {
         if (findings.runCheck("peers", () -> checkPeers(config))) {
@@ -132,6 +135,17 @@ public final class PreflightCommand implements Callable<Integer> {
           clusterId = identity.clusterId();
           findings.reportSuccess("%s belongs to cluster %s".formatted(directory, clusterId));
         });
+  }
+
+  private void checkHttpAddress(Config config) {
+    HttpAddressCheck.requireLocalHost(config);
+    try {
+      HttpAddressCheck.requireFreeAddress(config);
+    } catch (ConfigException e) {
+      // The port may belong to the running node, or to its metrics agent.
+      findings.reportWarning(
+          e.getMessage() + ". Towline starts only if that ends with this node's stop");
+    }
   }
 
   private void checkWitness(Config config) throws IOException {
@@ -242,6 +256,7 @@ public final class PreflightCommand implements Callable<Integer> {
       StockFeatureCheck.requireAdmission(current, config);
       findings.reportSuccess("no feature of the cluster keeps this broker out");
       ListenerOverrideCheck.requireFileValues(config, current);
+      FollowerPermissionCheck.checkTopics(config, current, findings);
     }
   }
 

@@ -73,12 +73,7 @@ public final class QuorumOptions {
 
   /** Returns the controllers that a node's configuration lists. */
   static List<InetSocketAddress> getControllerAddresses(Config config) {
-    List<InetSocketAddress> addresses =
-        Stream.concat(
-                config.get(QuorumSettings.BOOTSTRAP_SERVERS).stream(),
-                config.get(QuorumSettings.VOTERS).values().stream())
-            .distinct()
-            .toList();
+    List<InetSocketAddress> addresses = listControllerAddresses(config);
     if (addresses.isEmpty()) {
       throw config.createError(
           QuorumSettings.VOTERS, "set this key or " + QuorumSettings.BOOTSTRAP_SERVERS.name());
@@ -86,11 +81,19 @@ public final class QuorumOptions {
     return addresses;
   }
 
+  static List<InetSocketAddress> listControllerAddresses(Config config) {
+    return Stream.concat(
+            config.get(QuorumSettings.BOOTSTRAP_SERVERS).stream(),
+            config.get(QuorumSettings.VOTERS).values().stream())
+        .distinct()
+        .toList();
+  }
+
   private QuorumClient connectAsNode(Config config) {
     List<InetSocketAddress> addresses =
         addressTexts.isEmpty() ? getControllerAddresses(config) : parseAddresses();
     return new QuorumClient(
-        ToolClient.openWithNodeConfig(StoredTlsSettings.replaceExpiredStores(config)), addresses);
+        ToolClient.openWithNodeConfig(StoredTlsSettings.selectQuorumStores(config)), addresses);
   }
 
   private List<InetSocketAddress> parseAddresses() {

@@ -9,6 +9,8 @@ import io.towline.metadata.config.NodeOverrides;
 import io.towline.network.Listeners;
 import io.towline.network.tls.StartUpStores;
 import java.io.IOException;
+import java.util.List;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,13 +20,37 @@ public final class StoredTlsSettings {
 
   private StoredTlsSettings() {}
 
-  /** Returns {@code config} with the stores that {@link StartUpStores} selects for the quorum. */
-  public static Config replaceExpiredStores(Config config) {
+  /**
+   * Returns {@code config} with the stores that {@link StartUpStores} selects for the quorum. If
+   * the running controllers refuse those and accept the file's or the stored ones, it returns the
+   * latter.
+   */
+  public static Config selectQuorumStores(Config config) {
     var listeners = new Listeners(config);
     if (!listeners.getOutboundProtocol(Role.CONTROLLER).usesTls()) {
       return config;
     }
-    return selectConfig(config, listeners.getOutboundName(Role.CONTROLLER));
+    String listenerName = listeners.getOutboundName(Role.CONTROLLER);
+    Function<Config, QuorumTlsProbe.Result> probe =
+        candidate ->
+            QuorumTlsProbe.probeControllers(
+                Listeners.getListenerConfig(candidate, listenerName),
+                QuorumOptions.listControllerAddresses(config));
+    Config selected = selectConfig(config, listenerName);
+    if (probe.apply(selected) != QuorumTlsProbe.Result.REFUSED) {
+      return selected;
+    }
+    for (Config other : List.of(readStoredConfig(config, listenerName), config)) {
+      if (!other.equals(selected) && probe.apply(other) == QuorumTlsProbe.Result.ACCEPTED) {
+        LOG.warn(
+            "The controllers accept only the {} TLS stores of {}; update {}",
+            other.equals(config) ? "file's" : "stored dynamic",
+            listenerName,
+            config.source());
+        return other;
+      }
+    }
+    return selected;
   }
 
   /** Returns whether stored dynamic stores replace an expired certificate of {@code config}. */

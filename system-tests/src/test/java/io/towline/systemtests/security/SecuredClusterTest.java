@@ -134,7 +134,6 @@ final class SecuredClusterTest {
       Path untrustedFile = Path.of(untrusted.buildProperties().get("ssl.keystore.location"));
       if (isDynamicStoreTrusted) {
         broker.setProperty(key, untrustedFile.toString());
-        broker.setProperty("initial.broker.registration.timeout.ms", "8000");
       } else {
         Files.write(dynamicFile, Files.readAllBytes(untrustedFile));
         try (Admin admin = cluster.createControllerAdmin(cluster.getBootstrapControllers())) {
@@ -145,15 +144,6 @@ final class SecuredClusterTest {
       }
       broker.start();
 
-      if (isDynamicStoreTrusted) {
-        // Expected to fail: journal/bugs/network/N-029-restart-after-certificate-rotation.md
-        assertThat(broker.waitForExit())
-            .contains("Cannot register broker", "Received fatal alert: certificate_unknown");
-        // Nothing but the file's key store has kept the broker out.
-        broker.setProperty(key, dynamicFile.toString());
-        broker.setProperty("initial.broker.registration.timeout.ms", "60000");
-        broker.start();
-      }
       cluster.waitUntilServing();
     }
   }
