@@ -18,6 +18,7 @@ import io.towline.protocol.message.share.ReadShareGroupStateResponse;
 import io.towline.protocol.message.share.StateBatch;
 import io.towline.protocol.message.share.StateOutcome;
 import io.towline.protocol.message.share.WriteShareGroupStateRequest;
+import io.towline.protocol.metadata.PartitionChangeRecordBuilder;
 import io.towline.protocol.metadata.RemoveTopicRecord;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,6 +99,46 @@ class ShareStateTest {
     failOver();
 
     assertThat(readEpochs()).isEqualTo(ShareLogEpochs.UNKNOWN);
+  }
+
+  /** T-385: the epoch of a lagging image would make the next leader undo the reset. */
+  @Test
+  void storesTheCurrentLeaderEpochWithAReset() {
+    harness.metadataLag = 1;
+    CompletableFuture<StateOutcome> reset = initialize(KEY, 4, 9);
+    harness.advance(100);
+    assertThat(reset).isNotDone();
+
+    harness.apply(
+        new PartitionChangeRecordBuilder()
+            .setTopicId(KEY.topicId())
+            .setPartitionId(KEY.partition())
+            .setLeader(1)
+            .build());
+    harness.advance(100);
+
+    assertThat(reset).isCompleted();
+    failOver();
+    int leaderEpoch =
+        harness.getMetadata().getTopic(KEY.topicId()).requirePartition(0).leaderEpoch();
+    assertThat(readEpochs())
+        .isEqualTo(new ShareLogEpochs(List.of(new ShareLogEpochs.EpochStart(leaderEpoch, 9)), 9));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAResetIfTheImageKeepsLaggingOrALeaderWritesMeanwhile(boolean isWritten) {
+    harness.metadataLag = 1;
+    CompletableFuture<StateOutcome> reset = initialize(KEY, 4, 9);
+    if (isWritten) {
+      assertThat(writeWithEpochs(1, createEpochs(2))).isCompleted();
+      harness.createTopic("other", new Uuid(7, 1), 1);
+    }
+
+    harness.advance(5_000);
+
+    assertRefusedOnce(reset);
+    assertThat(read(KEY, 0).join().startOffset()).isZero();
   }
 
   private static ShareLogEpochs createEpochs(long endOffset) {
@@ -264,7 +305,7 @@ class ShareStateTest {
 
   private CompletableFuture<StateOutcome> initialize(
       ShareKey key, int stateEpoch, long startOffset, String connection) {
-    return run(shard ->
+    return runDeferred(shard ->
         shard.initializeState(
             key,
             new InitializeShareGroupStateRequest.Partition(
@@ -290,9 +331,13 @@ class ShareStateTest {
   }
 
   private <T> CompletableFuture<T> run(Function<ShareStateShard, T> operation) {
+    return runDeferred(shard -> completedFuture(operation.apply(shard)));
+  }
+
+  private <T> CompletableFuture<T> runDeferred(
+      Function<ShareStateShard, CompletableFuture<T>> operation) {
     CompletableFuture<T> response =
-        harness.shareCoordinator.runDeferred(
-            "key", Coordinator.Access.WRITE, shard -> completedFuture(operation.apply(shard)));
+        harness.shareCoordinator.runDeferred("key", Coordinator.Access.WRITE, operation);
     harness.advance(0);
     return response;
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.coordinator.record.ShareKey;
 import io.towline.protocol.MalformedInputException;
+import io.towline.protocol.record.EncodedHeaders;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.protocol.record.RecordCursor;
@@ -15,10 +16,32 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Builds one batch of dead letters in stock's format. It reads from the disk. */
 final class DeadLetterBatch {
+  private static final Logger LOG = LoggerFactory.getLogger(DeadLetterBatch.class);
   private static final String HEADER_PREFIX = "__dlq.errors.";
+
+  /** What a letter takes from its record. */
+  private record Copy(
+      @Nullable ByteBuffer key, @Nullable ByteBuffer value, EncodedHeaders headers) {
+    static final Copy NONE = new Copy(null, null, EncodedHeaders.NONE);
+
+    static Copy of(RecordCursor original) {
+      // A record that was a dead letter before would have each of those headers twice.
+      return new Copy(
+          original.key(), original.value(), original.headers().removeHeaders(HEADER_PREFIX));
+    }
+
+    long measureLetter(Map<String, String> letterHeaders) {
+      return (long) RecordBatchBuilder.MAX_RECORD_OVERHEAD_BYTES
+          + RecordBatchBuilder.measureHeaders(headers, letterHeaders)
+          + (key == null ? 0 : key.remaining())
+          + (value == null ? 0 : value.remaining());
+    }
+  }
 
   private final ShareKey key;
   private final PartitionReplica replica;
@@ -33,8 +56,10 @@ final class DeadLetterBatch {
 
   private long previousOffset = Long.MAX_VALUE;
   private long largestLetterBytes;
+  private int oversizedCount;
+  private long firstOversizedOffset;
 
-  /** The batch stays within {@code reservedBytes}. A letter above {@code maxBytes} has no copy. */
+  /** The batch stays within {@code reservedBytes}. A letter above {@code maxBytes} omits its record's headers, and then its key and value. */
   DeadLetterBatch(
       ShareKey key,
       PartitionReplica replica,
@@ -59,26 +84,23 @@ final class DeadLetterBatch {
       for (long offset = letter.firstOffset(); offset <= letter.lastOffset(); offset++) {
         Map<String, String> headers = createHeaders(letter, offset);
         RecordCursor original = copiesRecords ? findOriginal(offset) : null;
-        long letterBytes =
-            (long) RecordBatchBuilder.MAX_RECORD_OVERHEAD_BYTES
-                + RecordBatchBuilder.measureHeaders(headers);
-        long copyBytes =
-            original == null
-                ? 0
-                : (long) Math.max(0, original.keySize()) + Math.max(0, original.valueSize());
-        if (RecordBatch.HEADER_BYTES + letterBytes + copyBytes > maxBytes) {
-          original = null;
-        } else {
-          letterBytes += copyBytes;
+        Copy copy = original == null ? Copy.NONE : Copy.of(original);
+        boolean isOversized = RecordBatch.HEADER_BYTES + copy.measureLetter(headers) > maxBytes;
+        if (isOversized) {
+          var content = new Copy(copy.key, copy.value, EncodedHeaders.NONE);
+          copy =
+              RecordBatch.HEADER_BYTES + content.measureLetter(headers) > maxBytes
+                  ? Copy.NONE
+                  : content;
         }
+        long letterBytes = copy.measureLetter(headers);
         largestLetterBytes = Math.max(largestLetterBytes, RecordBatch.HEADER_BYTES + letterBytes);
         if (Math.max(RecordBatch.HEADER_BYTES, builder.sizeBytes()) + letterBytes > reservedBytes) {
           return builder.recordCount();
         }
-        if (original == null) {
-          builder.append(timestamp, null, null, headers);
-        } else {
-          builder.append(timestamp, original.key(), original.value(), headers);
+        builder.append(timestamp, copy.key, copy.value, copy.headers, headers);
+        if (isOversized && original != null && oversizedCount++ == 0) {
+          firstOversizedOffset = offset;
         }
       }
     }
@@ -91,6 +113,14 @@ final class DeadLetterBatch {
   }
 
   ByteBuffer build() {
+    if (oversizedCount > 0) {
+      LOG.warn(
+          "{} dead letters of {} from offset {} on exceed their topic's max.message.bytes={}. They lack their records' headers and, if still too large, keys and values.",
+          oversizedCount,
+          key,
+          firstOversizedOffset,
+          maxBytes);
+    }
     return builder.build(0, -1);
   }
 

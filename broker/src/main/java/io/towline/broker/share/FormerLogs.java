@@ -69,7 +69,11 @@ final class FormerLogs {
       PartitionReplica replica, long endOffset, int storedEpoch, ShareLogEpochs logEpochs) {
     PartitionLog log = replica.getLog();
     if (logEpochs.coversOffsetsBelow(endOffset)) {
-      long commonEndOffset = findCommonEnd(log.getEpochHistory(), log.getEndOffset(), logEpochs);
+      // A difference among records that this log has deleted leaves nothing to deliver.
+      long commonEndOffset =
+          Math.max(
+              log.getLogStartOffset(),
+              findCommonEnd(log.getEpochHistory(), log.getEndOffset(), logEpochs));
       return endOffset > commonEndOffset ? OptionalLong.of(commonEndOffset) : OptionalLong.empty();
     }
     Integer uncleanEpoch =
@@ -88,15 +92,12 @@ final class FormerLogs {
 
   /**
    * Returns the latest epochs of the records below {@code endOffset}. If all of those are deleted,
-   * the log's first epoch is an upper bound of theirs. An emptied log has none after a restart, and
-   * {@code leaderEpoch} is then the bound.
+   * the first epoch of {@code history}, which is not empty, is an upper bound of theirs.
    */
-  static ShareLogEpochs describeEpochs(EpochCache history, long endOffset, int leaderEpoch) {
+  static ShareLogEpochs describeEpochs(EpochCache history, long endOffset) {
     List<EpochCache.Entry> entries = history.truncateFromEnd(endOffset).entries();
     if (entries.isEmpty() && endOffset > 0) {
-      int maxEpoch =
-          history.entries().isEmpty() ? leaderEpoch : history.entries().getFirst().epoch();
-      entries = List.of(new EpochCache.Entry(maxEpoch, endOffset));
+      entries = List.of(new EpochCache.Entry(history.entries().getFirst().epoch(), endOffset));
     }
     return new ShareLogEpochs(
         entries.stream()

@@ -249,24 +249,29 @@ final class InFlightRecords {
     removeCompletePrefix();
   }
 
+  boolean holdsAllLocks(String memberId, List<AcknowledgementBatch> batches) {
+    return batches.stream().allMatch(batch -> holdsLocks(memberId, batch));
+  }
+
+  private boolean holdsLocks(String memberId, AcknowledgementBatch batch) {
+    return batch.firstOffset() >= startOffset
+        && batch.lastOffset() < endOffset
+        && ranges
+            .subMap(
+                requireNonNull(ranges.floorKey(batch.firstOffset())),
+                true,
+                batch.lastOffset(),
+                true)
+            .values()
+            .stream()
+            .allMatch(range -> range.state == State.ACQUIRED && range.memberId.equals(memberId));
+  }
+
   /**
    * An offset below the start offset is refused too, since another member may have completed it.
    */
   private void requireLocks(String memberId, AcknowledgementBatch batch) {
-    boolean holdsLocks =
-        batch.firstOffset() >= startOffset
-            && batch.lastOffset() < endOffset
-            && ranges
-                .subMap(
-                    requireNonNull(ranges.floorKey(batch.firstOffset())),
-                    true,
-                    batch.lastOffset(),
-                    true)
-                .values()
-                .stream()
-                .allMatch(
-                    range -> range.state == State.ACQUIRED && range.memberId.equals(memberId));
-    if (!holdsLocks) {
+    if (!holdsLocks(memberId, batch)) {
       throw new ApiException(
           ErrorCode.INVALID_RECORD_STATE,
           "The member does not hold the locks of all offsets from %d to %d."

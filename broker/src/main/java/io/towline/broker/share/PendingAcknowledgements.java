@@ -10,9 +10,8 @@ import io.towline.protocol.message.share.AcknowledgedTopic;
 import io.towline.protocol.message.share.AcknowledgementBatch;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +22,10 @@ final class PendingAcknowledgements {
 
   private final PartitionResults results;
   private final Runnable continuation;
-  private final Set<PartitionId> pendingIds = new LinkedHashSet<>();
+
+  /** For each partition that waits, what prepares it for a retry. */
+  private final Map<PartitionId, Runnable> timeoutHandlers = new LinkedHashMap<>();
+
   private @Nullable Runnable timerCancellation;
 
   PendingAcknowledgements(PartitionResults results, Runnable continuation) {
@@ -54,32 +56,32 @@ final class PendingAcknowledgements {
       try {
         if (!batches.isEmpty()) {
           validateBatches(batches, allowsRenewal);
-          partitionGetter
-              .apply(id)
-              .acknowledgeRecords(memberId, batches, error -> completePartition(id, error));
-          pendingIds.add(id);
+          SharePartition partition = partitionGetter.apply(id);
+          partition.acknowledgeRecords(memberId, batches, error -> completePartition(id, error));
+          timeoutHandlers.put(id, () -> partition.expectRetry(memberId, batches));
         }
       } catch (ApiException e) {
         results.setAcknowledgeError(id, e);
       }
     });
-    if (pendingIds.isEmpty()) {
+    if (timeoutHandlers.isEmpty()) {
       continuation.run();
     } else {
-      // The acknowledgements may still take effect after this error.
-      timerCancellation =
-          scheduler.schedule(
-              () ->
-                  List.copyOf(pendingIds)
-                      .forEach(id -> completePartition(id, ErrorCode.COORDINATOR_NOT_AVAILABLE)),
-              TIMEOUT_MS);
+      timerCancellation = scheduler.schedule(this::handleTimeout, TIMEOUT_MS);
     }
   }
 
+  /** The acknowledgements may still take effect after this error. */
+  private void handleTimeout() {
+    timeoutHandlers.values().forEach(Runnable::run);
+    List.copyOf(timeoutHandlers.keySet())
+        .forEach(id -> completePartition(id, ErrorCode.COORDINATOR_NOT_AVAILABLE));
+  }
+
   private void completePartition(PartitionId id, ErrorCode error) {
-    if (pendingIds.remove(id)) {
+    if (timeoutHandlers.remove(id) != null) {
       results.setAcknowledgeError(id, error == ErrorCode.NONE ? null : new ApiException(error));
-      if (pendingIds.isEmpty()) {
+      if (timeoutHandlers.isEmpty()) {
         requireNonNull(timerCancellation).run();
         continuation.run();
       }

@@ -69,6 +69,7 @@ final class SharePartition implements StateSync.Listener, ReplicaWatcher {
   private final ReadAheadBuffer buffer;
   private final DeadLetterQueue deadLetters;
   private final Deque<Commit> commits = new ArrayDeque<>();
+  private final TimedOutAcknowledgements timedOut = new TimedOutAcknowledgements();
   private final AtomicBoolean isChangeQueued = new AtomicBoolean();
   private @Nullable InFlightRecords records;
 
@@ -245,16 +246,27 @@ final class SharePartition implements StateSync.Listener, ReplicaWatcher {
           "The partition's locks were lost when it was loaded again.");
     }
     refreshPolicy();
-    records.applyAcknowledgements(memberId, batches, context.scheduler.getNowMs());
+    boolean isRetry = timedOut.removeRequest(memberId, batches);
+    if (!isRetry || records.holdsAllLocks(memberId, batches)) {
+      records.applyAcknowledgements(memberId, batches, context.scheduler.getNowMs());
+    }
     long sequence = context.takeSequence();
     commits.add(new Commit(sequence, callback));
     sync.requestRoundAfter(sequence);
     wakeFetches();
   }
 
+  /** Lets the member repeat {@code batches}, which are applied but were answered with an error. */
+  void expectRetry(String memberId, List<AcknowledgementBatch> batches) {
+    if (sessions.stream().anyMatch(session -> session.memberId.equals(memberId))) {
+      timedOut.addRequest(memberId, batches);
+    }
+  }
+
   /** Releases the locks of a session that has ended. */
   void detachSession(ShareSession session) {
     sessions.remove(session);
+    timedOut.removeMember(session.memberId);
     changeRecords(current -> current.releaseLocksOf(session.memberId));
     closeIfUnused();
   }

@@ -13,6 +13,7 @@ import io.towline.protocol.extension.ShareLogEpochs;
 import io.towline.protocol.message.share.StateBatch;
 import io.towline.protocol.message.share.StateMessages;
 import io.towline.protocol.message.share.WriteShareGroupStateRequest;
+import io.towline.storage.EpochCache;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -68,6 +69,8 @@ final class StateSync {
   private final List<DeadLetter> unstoredLetters = new ArrayList<>();
   private List<StateBatch> unstoredChanges = List.of();
   private @Nullable InFlightRecords records;
+  private ShareLogEpochs loadedEpochs = ShareLogEpochs.UNKNOWN;
+  private @Nullable RetainedEpochs retainedEpochs;
   private int leaderEpoch;
   private int stateEpoch;
   private long storedStartOffset;
@@ -134,7 +137,8 @@ final class StateSync {
           storedStartOffset = state.startOffset();
           // A start offset that this leader chooses must be stored before a record is delivered.
           confirmedSequence = storedStartOffset < 0 ? 0 : sequence;
-          needsLogEpochs = !origin.logEpochs().isKnown();
+          loadedEpochs = origin.logEpochs();
+          needsLogEpochs = !loadedEpochs.isKnown();
           unstoredChanges = state.stateEpoch() == inspected.stateEpoch() ? keptBatches : List.of();
           listener.handleLoad(
               storedStartOffset,
@@ -190,6 +194,7 @@ final class StateSync {
 
   void start(InFlightRecords loaded) {
     records = loaded;
+    retainedEpochs = new RetainedEpochs(loadedEpochs, loaded.getEndOffset());
     isRoundActive = false;
     requestRoundAfter(context.takeSequence());
   }
@@ -246,9 +251,12 @@ final class StateSync {
     unstoredChanges =
         StateBatches.mergeBatches(unstoredChanges, current.takeChanges(), startOffset);
     unstoredLetters.addAll(current.takeDeadLetters());
-    ShareLogEpochs logEpochs =
-        FormerLogs.describeEpochs(
-            replica.getLog().getEpochHistory(), current.getEndOffset(), replica.getLeaderEpoch());
+    long logEndOffset = replica.getLog().getEndOffset();
+    EpochCache history =
+        requireNonNull(retainedEpochs)
+            .mergeHistory(
+                replica.getLog().getEpochHistory(), logEndOffset, replica.getLeaderEpoch());
+    ShareLogEpochs logEpochs = FormerLogs.describeEpochs(history, current.getEndOffset());
     if (unstoredChanges.isEmpty()
         && startOffset == storedStartOffset
         && !(needsLogEpochs && logEpochs.isKnown())) {

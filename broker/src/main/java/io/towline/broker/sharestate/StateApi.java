@@ -62,7 +62,7 @@ record StateApi<
 
   /** Runs on the coordinator's thread. {@code sender} identifies the request's connection. */
   interface Operation<E, O> {
-    O apply(ShareStateShard shard, ShareKey key, E entry, Object sender);
+    CompletableFuture<O> apply(ShareStateShard shard, ShareKey key, E entry, Object sender);
   }
 
   static final StateApi<
@@ -91,7 +91,7 @@ record StateApi<
           new StateApi<>(
               ReadShareGroupStateRequest.class,
               Coordinator.Access.WRITE,
-              (shard, key, entry, _) -> shard.readState(key, entry),
+              (shard, key, entry, _) -> completedFuture(shard.readState(key, entry)),
               (groupId, topics) ->
                   new ReadShareGroupStateRequest(
                       groupId, listTopics(topics, ReadShareGroupStateRequest.Topic::new)),
@@ -111,7 +111,7 @@ record StateApi<
           new StateApi<>(
               WriteShareGroupStateRequest.class,
               Coordinator.Access.WRITE,
-              ShareStateShard::writeState,
+              (shard, key, entry, sender) -> completedFuture(shard.writeState(key, entry, sender)),
               (groupId, topics) ->
                   new WriteShareGroupStateRequest(
                       groupId, listTopics(topics, WriteShareGroupStateRequest.Topic::new)),
@@ -127,7 +127,7 @@ record StateApi<
           new StateApi<>(
               DeleteShareGroupStateRequest.class,
               Coordinator.Access.WRITE,
-              (shard, key, _, sender) -> shard.deleteState(key, sender),
+              (shard, key, _, sender) -> completedFuture(shard.deleteState(key, sender)),
               (groupId, topics) ->
                   new DeleteShareGroupStateRequest(
                       groupId, listTopics(topics, DeleteShareGroupStateRequest.Topic::new)),
@@ -144,7 +144,7 @@ record StateApi<
               ReadShareGroupStateSummaryRequest.class,
               Coordinator.Access.READ,
               (shard, key, entry, _) ->
-                  shard.readSummary(key, entry.leaderEpoch() == ShareLogEpochs.QUERY_EPOCH),
+                  completedFuture(shard.readSummary(key, entry.leaderEpoch() == ShareLogEpochs.QUERY_EPOCH)),
               (groupId, topics) ->
                   new ReadShareGroupStateSummaryRequest(
                       groupId, listTopics(topics, ReadShareGroupStateSummaryRequest.Topic::new)),
@@ -165,7 +165,7 @@ record StateApi<
         coordinator.runDeferred(
             key.toCoordinatorKey(),
             access,
-            shard -> completedFuture(operation.apply(shard, key, entry, sender))),
+            shard -> operation.apply(shard, key, entry, sender)),
         refused -> refusalFactory.apply(key.partition(), refused));
   }
 

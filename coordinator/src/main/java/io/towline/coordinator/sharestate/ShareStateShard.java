@@ -1,5 +1,7 @@
 package io.towline.coordinator.sharestate;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.towline.coordinator.record.LatestRecords;
 import io.towline.coordinator.record.RecordType;
 import io.towline.coordinator.record.ShareKey;
@@ -30,6 +32,8 @@ import io.towline.protocol.message.share.WriteShareGroupStateRequest;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,23 +105,58 @@ public final class ShareStateShard implements Shard {
     handleTopicDeletion();
   }
 
-  public StateOutcome initializeState(
+  /**
+   * A reset to a positive offset waits for current metadata. The partition's leader epoch is then
+   * an upper bound of the epochs of the records that the reset skips, so a leader can tell them
+   * from records that replace them after a loss.
+   */
+  public CompletableFuture<StateOutcome> initializeState(
       ShareKey key, InitializeShareGroupStateRequest.Partition request, Object sender) {
     ApiException.requireValidRequest(
         request.stateEpoch() >= 0, "The state epoch cannot be a negative number.");
     ShardContext.checkLengths(key.groupId());
+    requirePartition(key);
+    Entry entry = entries.get(key);
+    if (entry != null) {
+      if (request.stateEpoch() < entry.state.stateEpoch()) {
+        throw new ApiException(ErrorCode.FENCED_STATE_EPOCH);
+      }
+      if (request.stateEpoch() == entry.state.stateEpoch()
+          && request.startOffset() == UNKNOWN_OFFSET) {
+        // A repeated request must not undo the progress since the first.
+        return completedFuture(createSuccess(key));
+      }
+      requireOrder(entry, sender);
+    }
+    if (request.startOffset() <= 0) {
+      return completedFuture(replaceState(key, request, sender));
+    }
+    ShareSnapshotValue orderedState = findState(key);
+    return catchUp
+        .waitUntilCurrent()
+        .thenApply(isCurrent -> {
+          if (!isCurrent || !Objects.equals(findState(key), orderedState)) {
+            throw new ApiException(
+                ErrorCode.COORDINATOR_LOAD_IN_PROGRESS,
+                isCurrent
+                    ? "The state has changed since the request arrived."
+                    : "The partition's leader epoch cannot be confirmed with the controllers.");
+          }
+          return replaceState(key, request, sender);
+        });
+  }
+
+  private @Nullable ShareSnapshotValue findState(ShareKey key) {
+    Entry entry = entries.get(key);
+    return entry == null ? null : entry.state;
+  }
+
+  private StateOutcome replaceState(
+      ShareKey key, InitializeShareGroupStateRequest.Partition request, Object sender) {
     Partition partition = requirePartition(key);
     Entry entry = entries.get(key);
     if (entry == null) {
       context.getMemory().reserve(0, estimateEntryBytes(key, 0));
-    } else if (request.stateEpoch() < entry.state.stateEpoch()) {
-      throw new ApiException(ErrorCode.FENCED_STATE_EPOCH);
-    } else if (request.stateEpoch() == entry.state.stateEpoch()
-        && request.startOffset() == UNKNOWN_OFFSET) {
-      // A repeated request must not undo the progress since the first.
-      return createSuccess(key);
-    } else {
-      requireOrder(entry, sender);
     }
     long nowMs = context.getWallClockMs();
     var initialized =
@@ -137,6 +176,11 @@ public final class ShareStateShard implements Shard {
     initialized.orderedSender = sender;
     entries.put(key, initialized);
     context.write(RecordType.SHARE_SNAPSHOT, key, initialized.state);
+    if (request.startOffset() > 0) {
+      var bound = new ShareLogEpochs.EpochStart(partition.leaderEpoch(), request.startOffset());
+      initialized.logEpochs = new ShareLogEpochs(List.of(bound), request.startOffset());
+      writeUpdate(key, initialized, List.of());
+    }
     countRecord();
     return createSuccess(key);
   }

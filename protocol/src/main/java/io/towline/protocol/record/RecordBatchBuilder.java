@@ -72,10 +72,24 @@ public final class RecordBatchBuilder {
       @Nullable ByteBuffer key,
       @Nullable ByteBuffer value,
       Map<String, String> headers) {
-    beginRecord(timestamp, measureBytes(key) + measureBytes(value) + measureHeaders(headers));
+    return append(timestamp, key, value, EncodedHeaders.NONE, headers);
+  }
+
+  /** Appends a record whose headers are {@code copied}, followed by {@code headers}. */
+  public RecordBatchBuilder append(
+      long timestamp,
+      @Nullable ByteBuffer key,
+      @Nullable ByteBuffer value,
+      EncodedHeaders copied,
+      Map<String, String> headers) {
+    beginRecord(
+        timestamp, measureBytes(key) + measureBytes(value) + measureHeaders(copied, headers));
     writeBytes(key);
     writeBytes(value);
-    records.writeVarint(headers.size());
+    records.writeVarint(copied.count() + headers.size());
+    if (copied.count() > 0) {
+      records.writeRaw(copied.bytes());
+    }
     if (!headers.isEmpty()) {
       headers.forEach((name, text) -> {
         writeBytes(UTF_8.encode(name));
@@ -85,11 +99,13 @@ public final class RecordBatchBuilder {
     return this;
   }
 
-  /** Returns the size that {@code headers} and their count take in a record. */
-  public static int measureHeaders(Map<String, String> headers) {
+  /** Returns the size that all headers and their count take in a record. */
+  public static int measureHeaders(EncodedHeaders copied, Map<String, String> headers) {
+    int sizeBytes =
+        WireWriter.measureVarlong(copied.count() + headers.size()) + copied.bytes().remaining();
     return headers.isEmpty()
-        ? 1
-        : WireWriter.measureVarlong(headers.size())
+        ? sizeBytes
+        : sizeBytes
             + headers.entrySet().stream()
                 .mapToInt(header ->
                     measureBytes(UTF_8.encode(header.getKey()))

@@ -1,5 +1,7 @@
 package io.towline.protocol.record;
 
+import static java.util.Objects.requireNonNull;
+
 import io.towline.protocol.MalformedInputException;
 import io.towline.protocol.WireReader;
 import java.io.IOException;
@@ -40,6 +42,8 @@ public final class RecordCursor {
   private int keySize;
   private int valueIndex;
   private int valueSize;
+  private int headerCount;
+  private int headerIndex;
   private @Nullable CRC32C contentChecksum;
   private @Nullable CRC32C headerChecksum;
 
@@ -91,7 +95,8 @@ public final class RecordCursor {
     keyIndex = (int) getPosition() - keySize;
     valueSize = skipNullableBytes(contentChecksum);
     valueIndex = (int) getPosition() - valueSize;
-    int headerCount = reader.readVarint();
+    headerCount = reader.readVarint();
+    headerIndex = (int) getPosition();
     if (headerCount < 0) {
       throw new MalformedInputException("Record has invalid headerCount=" + headerCount);
     }
@@ -135,6 +140,11 @@ public final class RecordCursor {
 
   public @Nullable ByteBuffer value() {
     return sliceField(valueIndex, valueSize);
+  }
+
+  public EncodedHeaders headers() {
+    return new EncodedHeaders(
+        headerCount, requireNonNull(sliceField(headerIndex, (int) getPosition() - headerIndex)));
   }
 
   /** Returns the value, and throws {@link MalformedInputException} if it is null. */

@@ -3,7 +3,6 @@ package io.towline.simulator.cluster;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.broker.partition.PartitionId;
 import io.towline.config.resource.MemoryOwner;
@@ -26,10 +25,12 @@ import io.towline.protocol.message.share.ShareAcknowledgeRequest;
 import io.towline.protocol.message.share.ShareFetchRequest;
 import io.towline.protocol.message.share.ShareFetchRequestBuilder;
 import io.towline.protocol.message.share.ShareFetchResponse;
+import io.towline.protocol.message.share.WriteShareGroupStateResponse;
 import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequest;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
+import io.towline.protocol.record.RecordCursor;
 import io.towline.simulator.quorum.QuorumNode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -39,12 +40,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** How a partition's leader keeps a share group's state current. */
@@ -216,17 +220,14 @@ class ShareLeaderStateTest {
     assertThat(waitForValues("first")).containsExactly(100L, 101L, 102L);
   }
 
-  // Expected to fail: journal/bugs/transactions/T-385-position-in-former-log.md
+  /** T-385: no running broker has seen the election, and no leader has read the state. */
   @Test
   void deliversTheRecordsBelowAResetThatPrecedesAnUncleanElectionAndARestart() {
     replaceRecordsBelowReset();
     fixture.scheduler.runFor(10_000);
     fixture.restartBrokers();
 
-    List<Long> values = waitForValues("first");
-
-    assertThatThrownBy(() -> assertThat(values).containsExactly(100L, 101L, 102L))
-        .isInstanceOf(AssertionError.class);
+    assertThat(waitForValues("first")).containsExactly(100L, 101L, 102L);
   }
 
   private void replaceRecordsBelowReset() {
@@ -439,44 +440,80 @@ class ShareLeaderStateTest {
         .isOne();
   }
 
-  // Expected to fail: journal/bugs/transactions/T-684-dead-letter-lacks-headers.md
-  @Test
-  void copiesTheHeadersOfARejectedRecord() throws IOException {
+  /** T-684. The letter counts as 290 bytes with its record's headers, key and value. */
+  @ParameterizedTest
+  @CsvSource({"290, true, true", "289, false, true", "276, false, false"})
+  void copiesAsMuchOfARejectedRecordAsFits(int maxBytes, boolean hasHeader, boolean hasValue)
+      throws IOException {
     PartitionId letterId = createLetterTopic("dlq.letters", FIRST_LEADER_ID);
-    assertThat(readFirstBatch(id)).contains(HEADER_NAME);
+    cluster
+        .getControllers()
+        .forEach(controller ->
+            controller.setConfigs(
+                ConfigResource.TOPIC,
+                "dlq.letters",
+                Map.of("max.message.bytes", Integer.toString(maxBytes))));
 
     rejectRecord(GROUP, "dlq.letters");
     fixture.scheduler.runFor(2_000);
 
-    String letter = readFirstBatch(letterId);
-    assertThat(letter).contains("__dlq.errors.offset");
-    assertThatThrownBy(() -> assertThat(letter).contains(HEADER_NAME))
-        .isInstanceOf(AssertionError.class);
+    var log = requireNonNull(cluster.findReplica(FIRST_LEADER_ID, letterId)).getLog();
+    RecordCursor letter = RecordBatch.wrap(log.read(0, Long.MAX_VALUE, 1, true)).openCursor();
+    assertThat(letter.next()).isTrue();
+    String headers = ISO_8859_1.decode(letter.headers().bytes()).toString();
+    assertThat(headers).contains("__dlq.errors.offset");
+    assertThat(headers.contains(HEADER_NAME)).isEqualTo(hasHeader);
+    assertThat(letter.value() != null).isEqualTo(hasValue);
+    assertThat(letter.next()).isFalse();
   }
 
-  // Expected to fail: journal/bugs/transactions/T-685-retried-acknowledgement.md
+  /** T-685. The write takes effect, but the leader gets no response in time. */
   @Test
   void acceptsTheRetryOfAnAcknowledgementThatTookEffect() {
-    resetGroup(GROUP, 2);
-    assertThat(acceptRecords(2)).isEqualTo(3);
-    var acceptance = new AcknowledgementBatch(2, 2, new byte[] {AcknowledgementBatch.ACCEPT});
-    var topic =
-        new AcknowledgedTopic(
-            id.topicId(), List.of(new AcknowledgedTopic.Partition(0, List.of(acceptance))));
+    String groupId = findGroupWithRemoteState();
+    resetGroup(groupId, 1);
+    SimulatedSender connection = connectLeader();
+    assertThat(fetchValues(connection, createFetch(groupId, "first", 0))).containsExactly(1L, 2L);
+    var isBlocked = new AtomicBoolean(true);
+    cluster
+        .getQuorum()
+        .getNetwork()
+        .block(message -> isBlocked.get() && message.body() instanceof WriteShareGroupStateResponse);
+    BiFunction<Integer, Long, ErrorCode> acceptor =
+        (sessionEpoch, offset) -> {
+          var batch =
+              new AcknowledgementBatch(offset, offset, new byte[] {AcknowledgementBatch.ACCEPT});
+          var topic =
+              new AcknowledgedTopic(
+                  id.topicId(), List.of(new AcknowledgedTopic.Partition(0, List.of(batch))));
+          var request =
+              new ShareAcknowledgeRequest(groupId, "first", sessionEpoch, false, List.of(topic));
+          return ErrorCode.forCode(
+              call(connection, request).responses().getFirst().partitions().getFirst().errorCode());
+        };
 
-    var response =
-        call(
-            connectLeader(), new ShareAcknowledgeRequest(GROUP, "first", 2, false, List.of(topic)));
-    short errorCode = response.responses().getFirst().partitions().getFirst().errorCode();
+    assertThat(acceptor.apply(1, 1L)).isEqualTo(ErrorCode.COORDINATOR_NOT_AVAILABLE);
+    assertThat(acceptor.apply(2, 1L)).isEqualTo(ErrorCode.COORDINATOR_NOT_AVAILABLE);
+    isBlocked.set(false);
 
-    assertThatThrownBy(() -> assertThat(errorCode).isEqualTo(ErrorCode.NONE.code()))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("but was: %d", ErrorCode.INVALID_RECORD_STATE.code());
+    assertThat(acceptor.apply(3, 1L)).isEqualTo(ErrorCode.NONE);
+    // The lock of offset 2 has expired meanwhile.
+    assertThat(acceptor.apply(4, 2L)).isEqualTo(ErrorCode.INVALID_RECORD_STATE);
+    assertThat(acceptor.apply(5, 1L)).isEqualTo(ErrorCode.INVALID_RECORD_STATE);
   }
 
-  private String readFirstBatch(PartitionId partitionId) throws IOException {
-    var log = requireNonNull(cluster.findReplica(FIRST_LEADER_ID, partitionId)).getLog();
-    return ISO_8859_1.decode(log.read(0, Long.MAX_VALUE, 1, true)).toString();
+  private String findGroupWithRemoteState() {
+    Topic stateTopic =
+        requireNonNull(cluster.getHistory().getLatestImage().getTopic(ShareCoordinator.TOPIC));
+    return IntStream.iterate(0, number -> number + 1)
+        .mapToObj(number -> "group-" + number)
+        .filter(groupId -> {
+          String key = new ShareKey(groupId, id.topicId(), 0).toCoordinatorKey();
+          int index = Coordinator.getPartitionIndex(key, stateTopic.partitionCount());
+          return stateTopic.requirePartition(index).leader() != FIRST_LEADER_ID;
+        })
+        .findFirst()
+        .orElseThrow();
   }
 
   private PartitionId createLetterTopic(String name, int... brokerIds) {
