@@ -26,7 +26,6 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 ## Since 0.4.0
 
 - Transactions stopped for over 2 minutes, once, when open and aborted ones had filled their half of `producer_state`. By reading, the refused ones time out and add aborted ranges, so the state can last until retention.
-- A broker's loss stopped an exactly-once group for 70 s, once, while the survivors held twice `group_state`. Every transactional offset commit counts as growth.
 - A KIP-848 consumer reported a revocation 6 s after another's assignment, 6 times in 270. That was not traced.
 - A follower below its stock leader's start offset never joins the ISR if brokers lack `Describe` on the topic, as on stock. `preflight` warns, but the log hides the denial.
 - By reading, a late InitializeShareGroupState after a deletion leaves state that fences a stock coordinator which creates that group again.
@@ -39,7 +38,6 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 
 ## Bugs of the status page and the tools without a test
 
-- [T-684](../bugs/transactions/T-684-dead-letter-lacks-headers.md): the missing log line for an oversized dead letter.
 
 ## Outages at the limits without a test
 

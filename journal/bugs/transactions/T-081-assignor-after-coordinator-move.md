@@ -7,7 +7,7 @@
 - **Test:** `ClassicGroupTest.learnsTheProtocolsOfRestoredMembersBeforeItRefusesAJoin`, and the original case on real processes.
 - **Cost:** an incompatible consumer causes one rebalance after a move.
 - **Regression:** in an independent test of groups, that rebalance waited for an absent static member, so a refused consumer stopped the group for up to that member's session.
-  The fix is now limited to groups without static members (`ClassicGroupTest.startsNoRebalanceForAnIncompatibleJoinIfAMemberIsStatic`).
-- **Open:** a group with a static member refuses as stock does. Expected to fail: `ClassicGroupTest.refusesNoProtocolThatARestoredStaticMemberSupports`.
-  Untried: starting the rebalance only after a recent heartbeat of every static member.
+  The fix was then limited to groups without static members.
+- **With static members,** the rebalance now starts with the heartbeat by which all of them have shown that they run, counted from the join. The joining consumer retries until then, at most for an absent member's session.
+  A static member that stops between its heartbeat and the last one still delays that rebalance. Test: `ClassicGroupTest.learnsTheProtocolsOfStaticMembersOnceAllHaveSentAHeartbeat`.
 - **Of the same kind:** none. Classic members of a KIP-848 group are stored with all protocols.

@@ -10,6 +10,7 @@
   A restart also repeated the accepted records above a locked one. Each write now [stores the log's epochs](../../decisions/coordinators/share-log-epochs.md), which that page's cost covers.
   Tests: `FormerLogsTest`, `ShareStateTest`, and in `ShareLeaderStateTest`, `deliversTheRecordsThatReplaceLostOnesAfterARestart`, `deliversTheRecordsOfALogThatASecondUncleanElectionRestores` and `keepsTheAcknowledgementsOfRecordsThatSurviveAnUncleanElection`.
 - **A position at the log's start** had no epochs ([T-751](T-751-position-at-log-start.md)).
-- **Open: a reset that no fetch has followed.** Only a leader knows the log's epochs, so such a position still needs a leader that has seen the election. The reset's own epoch is no evidence: it comes from the share coordinator's metadata,
-  which can lag behind a clean election. Trusting it would undo a valid reset, and repeat confirmed records in a cluster that has lost none. An exact reset would have to ask the leader, and fail while the partition is offline. That was not built.
-  Expected to fail: `ShareLeaderStateTest.deliversTheRecordsBelowAResetThatPrecedesAnUncleanElectionAndARestart`.
+- **A reset that no fetch had followed** still needed a leader that had seen the election. It now [stores a confirmed leader epoch](../../decisions/coordinators/share-log-epochs.md#resets), and so needs the controllers.
+  No fix exists for a state that stock or 0.4.0 wrote last ([T-540](T-540-restart-of-share-position.md)).
+  Tests: `ShareStateTest.storesTheCurrentLeaderEpochWithAReset` and `ShareLeaderStateTest.deliversTheRecordsBelowAResetThatPrecedesAnUncleanElectionAndARestart`.
+  On real processes, a reset to 5 preceded the loss of the only disk, 8 new records and the leader's restart. The group got 3 of them before the fix, and all after it (one run each).

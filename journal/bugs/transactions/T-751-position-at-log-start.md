@@ -4,8 +4,6 @@
 - **Symptom:** retention or DeleteRecords emptied a partition at offset 10, and the group moved there. After an unclean election of a replica that ended at 5, new records and a restart, the group never got offsets 5 to 9.
 - **Cause:** the log had no epoch below the position, so the write had none, and it cleared the stored ones.
 - **Fix:** such a write has the log's first epoch, as an upper bound of the deleted records' epochs. A log with a later epoch below the position has replaced them.
-- **Open:** the bound does not show that an election has restored a diverged log whose epochs are all older. That takes two alternating unclean elections with the deletion between them.
-  The deleted records' epochs are gone with them. Expected to fail: `FormerLogsTest.findsThatAnOlderLogHasReplacedDeletedRecords`.
 - **Cost:** one write when a leader first loads such a state.
 - **Test:** `FormerLogsTest.findsALossBelowAPositionAtTheLogStart`.
 
@@ -17,3 +15,11 @@
 - **Fix:** the current leader epoch is then the upper bound.
 - **Test:** `FormerLogsTest.findsALossBelowThePositionInAnEmptiedLogWithoutEpochs`.
 - **Rerun:** no partition skipped or repeated a record (one run).
+
+## After two alternating elections
+
+- **Found by:** reading the fix above.
+- **Symptom:** the group skipped the records that a second unclean election restored, if their offsets were deleted after the first.
+- **Cause:** an upper bound does not show a diverged log whose epochs are all older, and each write replaced the stored epochs with those that the log still had.
+- **Fix:** a leader [retains the epochs of deleted records](../../decisions/coordinators/share-log-epochs.md#deleted-records).
+- **Test:** in `FormerLogsTest`, `findsThatAnOlderLogHasReplacedDeletedRecords`, which now starts from the group's earlier state, and `skipsNoRecordOfADivergedLogAndRepeatsNoneOfTheSameLogAfterDeletions`.

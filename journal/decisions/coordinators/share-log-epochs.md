@@ -30,6 +30,24 @@ The group restarts there, and keeps its acknowledgements below it. Those were lo
 
 If the log has none of the four epochs, the group restarts at the first one's start, or at the end of the log's previous epoch if that is lower. That is too late only if the logs had diverged before all four.
 
+## Resets
+
+Only a leader knows the log's epochs, but a reset needs no more than an upper bound: a record below its offset with a later epoch was written after it. The options were judged by reading.
+
+| Option | Verdict |
+|---|---|
+| Trust the epoch in the share coordinator's image | It can lag behind a clean election. The next leader would undo the reset and repeat confirmed records |
+| Ask the partition's leader | It needs a new request, and fails while the partition is offline or has a stock leader |
+| Store the reset at once, and its epoch once that is confirmed | A crash or an election between the two leaves the bug |
+| **Wait until the image has all committed metadata, and store its epoch** | Chosen |
+
+A reset to a positive offset therefore takes a query of the controllers, and fails retriably without them. So does a leader's restart of a lost position. A write or another reset during the wait makes it start again.
+
+## Deleted records
+
+A leader keeps the stored epochs below its log's start (`RetainedEpochs`). Records that were deleted before any leader described them count toward the log's first epoch.
+A log with that epoch is equal below it. In any other log the group restarts at the first of those records, none of which it has received, unless that log has deleted them too.
+
 ## Cost
 
 Each write and its record grow by 40 to 100 bytes, and a state counts 160 bytes more toward the memory of groups. Throughput was not measured.

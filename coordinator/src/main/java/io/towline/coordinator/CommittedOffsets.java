@@ -76,7 +76,13 @@ final class CommittedOffsets {
   }
 
   void endTransaction(long producerId, boolean isCommit) {
+    long previousBytes = sizeBytes;
+    var freedBytes = new LongAdder();
+    pending.visitWritesOf(
+        producerId, (key, value) -> freedBytes.add(estimatePendingBytes(key, value)));
     pending.endTransaction(producerId, isCommit, this::put);
+    // Many transactions end between two measurements, and their sum is no growth.
+    context.getMemory().release(Math.max(0, freedBytes.sum() - (sizeBytes - previousBytes)));
   }
 
   Set<String> getGroupIds() {
@@ -89,10 +95,17 @@ final class CommittedOffsets {
 
   /** Returns the estimated heap use of all offsets. */
   long getSizeBytes() {
+    return sizeBytes + measurePendingBytes();
+  }
+
+  long measurePendingBytes() {
     var pendingBytes = new LongAdder();
-    pending.forEach((_, key, value) ->
-        pendingBytes.add(PENDING_COST_FACTOR * estimateBytes(key, value.metadata())));
-    return sizeBytes + pendingBytes.sum();
+    pending.forEach((_, key, value) -> pendingBytes.add(estimatePendingBytes(key, value)));
+    return pendingBytes.sum();
+  }
+
+  private static long estimatePendingBytes(OffsetKey key, OffsetValue value) {
+    return PENDING_COST_FACTOR * estimateBytes(key, value.metadata());
   }
 
   /** Returns at least the amount by which {@code request} would raise {@link #getSizeBytes}. */

@@ -22,6 +22,7 @@ import io.towline.coordinator.share.ShareGroup;
 import io.towline.coordinator.share.ShareGroups;
 import io.towline.coordinator.share.ShareStateStore;
 import io.towline.coordinator.streams.StreamsGroups;
+import io.towline.metadata.Topic;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
@@ -193,8 +194,19 @@ public final class GroupShard implements Shard {
           .forEach(
               partition -> check.validatePartition(topic.topicId(), partition.partitionIndex()));
     }
-    if (isGrowth) {
-      // Only after the checks above, so that a former member learns that it must join again.
+    // Only after the checks above, so that a former member learns that it must join again.
+    if (isGrowth
+        && isTransactional
+        && offsets.estimateAddedBytes(request, /* isTransactional= */ false) == 0) {
+      // The marker frees all of it, since the offsets replace existing ones.
+      Topic offsetsTopic = context.getMetadata().getTopic(GroupCoordinator.TOPIC);
+      context
+          .getMemory()
+          .reserveTemporary(
+              addedBytes,
+              offsets::measurePendingBytes,
+              offsetsTopic == null ? 1 : offsetsTopic.partitionCount());
+    } else if (isGrowth) {
       context.getMemory().reserveGrowth(addedBytes);
     }
   }

@@ -3,7 +3,6 @@ package io.towline.coordinator;
 import static io.towline.coordinator.CoordinatorHarness.GROUP;
 import static io.towline.coordinator.CoordinatorHarness.getError;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.coordinator.shard.Coordinator;
 import io.towline.protocol.ErrorCode;
@@ -165,26 +164,29 @@ class ClassicGroupTest {
     assertThat(getError(join("", null, protocol))).isEqualTo(expectedError);
   }
 
-  @Test
-  void startsNoRebalanceForAnIncompatibleJoinIfAMemberIsStatic() {
-    String memberId = stabilizeFirstMember("instance");
+  /** T-81. The rebalance would wait for a static member that is absent. */
+  @ParameterizedTest
+  @CsvSource({"sticky, NONE", "other, INCONSISTENT_GROUP_PROTOCOL"})
+  void learnsTheProtocolsOfStaticMembersOnceAllHaveSentAHeartbeat(
+      String protocol, ErrorCode expectedError) {
+    String first = join("", "first", "range", "sticky").resultNow().memberId();
+    var secondJoin = join("", "second", "range", "sticky");
+    assertThat(join(first, "first", "range", "sticky")).isCompleted();
+    String second = secondJoin.resultNow().memberId();
+    assertThat(sync(first, 2)).isCompleted();
     harness.failOver();
+    assertThat(sendHeartbeat(second, 2)).isEqualTo(ErrorCode.NONE);
 
-    assertThat(getError(join("", null, "other"))).isEqualTo(ErrorCode.INCONSISTENT_GROUP_PROTOCOL);
-    assertThat(sendHeartbeat(memberId, 1)).isEqualTo(ErrorCode.NONE);
-  }
+    for (int attempt = 0; attempt < 3; attempt++) {
+      assertThat(sendHeartbeat(first, 2)).isEqualTo(ErrorCode.NONE);
+      assertThat(getError(join("", null, protocol)))
+          .isEqualTo(ErrorCode.COORDINATOR_LOAD_IN_PROGRESS);
+    }
+    assertThat(sendHeartbeat(second, 2)).isEqualTo(ErrorCode.REBALANCE_IN_PROGRESS);
+    assertThat(join(first, "first", "range", "sticky")).isNotDone();
+    assertThat(join(second, "second", "range", "sticky")).isCompleted();
 
-  // Expected to fail: journal/bugs/transactions/T-081-assignor-after-coordinator-move.md
-  @Test
-  void refusesNoProtocolThatARestoredStaticMemberSupports() {
-    String memberId = join("", "instance", "range", "sticky").resultNow().memberId();
-    assertThat(sync(memberId, 1)).isCompleted();
-    harness.failOver();
-
-    ErrorCode error = getError(join("", null, "sticky"));
-
-    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.COORDINATOR_LOAD_IN_PROGRESS))
-        .hasMessageContaining("but was: INCONSISTENT_GROUP_PROTOCOL");
+    assertThat(getError(join("", null, protocol))).isEqualTo(expectedError);
   }
 
   @Test

@@ -50,6 +50,46 @@ class GroupMemoryTest {
     assertRefused(join(GROUP, memberId, 2 * LIMIT_BYTES));
   }
 
+  /** T-1081: a survivor has loaded more state than twice its limit. */
+  @Test
+  void commitsExistingOffsetsInTransactionsBeyondTwiceTheLimit() {
+    assertThat(harness.commit("", -1, 0, 1)).isCompleted();
+    harness.pool.forceReserve(2L * LIMIT_BYTES);
+
+    assertThat(harness.commitInTransaction(createCommit(0, 2), 1, 1)).isCompleted();
+    harness.writeMarker(1, /* isCommit= */ true);
+
+    assertThat(harness.fetchOffset()).isCompletedWithValue(2L);
+    assertRefused(harness.commitInTransaction(createCommit(1, 2), 1, 1));
+    for (int producerId = 0; producerId < 1_000; producerId++) {
+      var _ = harness.commitInTransaction(createCommit(0, 3), producerId, 1);
+    }
+    assertThat(harness.pool.getUsedBytes()).isLessThan(3L * LIMIT_BYTES + 5_000);
+  }
+
+  /** T-1081: all of these end between two measurements. */
+  @Test
+  void countsEndedTransactionsAsNoGrowth() {
+    assertThat(harness.commit("", -1, 0, 1)).isCompleted();
+    long usedBytes = harness.pool.getUsedBytes();
+
+    for (int offset = 0; offset < 1_000; offset++) {
+      assertThat(harness.commitInTransaction(createCommit(0, offset), 1, 1)).isCompleted();
+      harness.writeMarker(1, /* isCommit= */ offset % 2 == 0);
+    }
+
+    assertThat(harness.pool.getUsedBytes()).isEqualTo(usedBytes);
+  }
+
+  private static OffsetCommitRequest createCommit(int partition, long offset) {
+    var topic =
+        new OffsetCommitRequest.Topic(
+            CoordinatorHarness.TOPIC,
+            CoordinatorHarness.TOPIC_ID,
+            List.of(new OffsetCommitRequest.Partition(partition, offset, -1, null)));
+    return new OffsetCommitRequest(GROUP, -1, "", null, -1, List.of(topic));
+  }
+
   @Test
   void servesAClassicMemberAtTheLimit() {
     String memberId = join(GROUP, "", 0).resultNow().memberId();

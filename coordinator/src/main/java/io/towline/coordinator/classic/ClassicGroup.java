@@ -22,6 +22,7 @@ import io.towline.protocol.message.group.OffsetCommitRequest;
 import io.towline.protocol.message.group.OffsetFetchRequest;
 import io.towline.protocol.message.group.SyncGroupRequest;
 import io.towline.protocol.message.group.SyncGroupResponse;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -40,6 +41,8 @@ public final class ClassicGroup implements Group {
   private static final Logger LOG = LoggerFactory.getLogger(ClassicGroup.class);
 
   private static final int SKIP_ASSIGNMENT_VERSION = 9;
+  private static final String PROTOCOL_QUERY_REASON =
+      "a joining member needs the protocols of restored members";
 
   private enum State {
     EMPTY("Empty"),
@@ -61,6 +64,12 @@ public final class ClassicGroup implements Group {
 
   /** Ends the join phase, or removes the members that never ask for their assignment. */
   private final Timers.Timer phaseTimer;
+
+  /**
+   * The static members that have sent no heartbeat since a join needed the protocols of restored
+   * members. The rebalance that reveals those would stop the group until an absent one returns.
+   */
+  private final Set<String> awaitedInstanceIds = new HashSet<>(0);
 
   private State state = State.EMPTY;
   private long stateTimeMs;
@@ -118,7 +127,12 @@ public final class ClassicGroup implements Group {
     }
     if (request.protocols().stream()
         .noneMatch(protocol -> members.isSupported(protocol.name(), known))) {
-      startRebalance("a joining member needs the protocols of restored members");
+      if (awaitedInstanceIds.isEmpty()) {
+        awaitedInstanceIds.addAll(members.listInstanceIds(known));
+        if (awaitedInstanceIds.isEmpty()) {
+          startRebalance(PROTOCOL_QUERY_REASON);
+        }
+      }
       throw new ApiException(ErrorCode.COORDINATOR_LOAD_IN_PROGRESS);
     }
     if (known == null) {
@@ -163,8 +177,14 @@ public final class ClassicGroup implements Group {
   }
 
   public ErrorCode handleHeartbeat(HeartbeatRequest request) {
-    requireMember(request.memberId(), request.groupInstanceId(), request.generationId())
-        .renewSession();
+    ClassicMember member =
+        requireMember(request.memberId(), request.groupInstanceId(), request.generationId());
+    member.renewSession();
+    if (!context.getHost().isReadOnly()
+        && awaitedInstanceIds.remove(member.instanceId)
+        && awaitedInstanceIds.isEmpty()) {
+      startRebalance(PROTOCOL_QUERY_REASON);
+    }
     return state == State.JOINING ? ErrorCode.REBALANCE_IN_PROGRESS : ErrorCode.NONE;
   }
 
@@ -393,6 +413,7 @@ public final class ClassicGroup implements Group {
   }
 
   private void startRebalance(String reason) {
+    awaitedInstanceIds.clear();
     if (state != State.JOINING) {
       LOG.info("Group {} rebalances after generation {}: {}", groupId, generation, reason);
       setState(State.JOINING);
@@ -427,6 +448,7 @@ public final class ClassicGroup implements Group {
   }
 
   private void completeJoin() {
+    awaitedInstanceIds.clear();
     initialDeadlineMs = OptionalLong.empty();
     // A static member that is away stays until its session ends.
     members.list().stream()

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The members of a classic group, in order of joining, and what they have in common. */
@@ -83,17 +84,19 @@ final class ClassicMembers extends MemberIndex<ClassicMember> {
         .allMatch(member -> member == joining || member.getProtocolNames().contains(protocolName));
   }
 
-  /**
-   * Like {@link #isSupported}, but ignores the members whose protocols a rebalance would reveal. It
-   * ignores none if a member is static, because that rebalance would wait for an absent one.
-   */
+  /** Like {@link #isSupported}, but ignores the members whose protocols a rebalance would reveal. */
   boolean mayBeSupported(String protocolName, @Nullable ClassicMember joining) {
-    if (getAll().stream().anyMatch(member -> member.instanceId != null)) {
-      return isSupported(protocolName, joining);
-    }
     return getAll().stream()
         .filter(member -> member != joining && member.hasAllProtocols)
         .allMatch(member -> member.getProtocolNames().contains(protocolName));
+  }
+
+  /** Returns the instance ids of the static members but {@code joining}. */
+  List<String> listInstanceIds(@Nullable ClassicMember joining) {
+    return getAll().stream()
+        .filter(member -> member != joining)
+        .flatMap(member -> Stream.ofNullable(member.instanceId))
+        .toList();
   }
 
   /** Returns the protocol that most members prefer among those that all support. */

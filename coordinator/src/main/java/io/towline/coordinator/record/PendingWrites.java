@@ -70,6 +70,16 @@ public final class PendingWrites<K, V> {
     keysByProducerId.remove(producerId);
   }
 
+  public void visitWritesOf(long producerId, BiConsumer<K, V> visitor) {
+    for (K key : keysByProducerId.getOrDefault(producerId, Set.of())) {
+      LinkedHashMap<Long, V> values = valuesByKey.get(key);
+      V value = values == null ? null : values.get(producerId);
+      if (value != null) {
+        visitor.accept(key, value);
+      }
+    }
+  }
+
   /** Visits all values; those of one key in the order of the log. */
   public void forEach(Visitor<K, V> visitor) {
     valuesByKey.forEach((key, values) ->

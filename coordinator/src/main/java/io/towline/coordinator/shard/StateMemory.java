@@ -66,6 +66,23 @@ public final class StateMemory {
     addBytes(addedBytes, true);
   }
 
+  /**
+   * Like {@link #reserveGrowth}, for state that ends by itself. Each of {@code holderCount} holders
+   * gets an equal part of the limit beyond all bounds, since loaded state can exceed those alone.
+   *
+   * @param heldBytes measures such state of the caller
+   */
+  public void reserveTemporary(long addedBytes, LongSupplier heldBytes, int holderCount) {
+    measureStateIfDue();
+    if (exceedsLimit(addedBytes, /* isExistingState= */ true)
+        && heldBytes.getAsLong() <= pool.getLimitBytes() / holderCount) {
+      pool.forceReserve(addedBytes);
+      reservedBytes += addedBytes;
+    } else {
+      reserveGrowth(addedBytes);
+    }
+  }
+
   /** Returns a short-lived reservation, of which many can end between two measurements. */
   public void release(long sizeBytes) {
     long releasedBytes = Math.min(sizeBytes, reservedBytes);
@@ -92,6 +109,12 @@ public final class StateMemory {
     }
   }
 
+  private void measureStateIfDue() {
+    if (environment.getNowMs() >= nextMeasurementMs) {
+      measureState();
+    }
+  }
+
   private void measureState() {
     long measuredBytes = stateBytes.getAsLong();
     pool.release(reservedBytes - measuredBytes);
@@ -108,15 +131,11 @@ public final class StateMemory {
     if (addedBytes <= 0) {
       return;
     }
-    if (environment.getNowMs() >= nextMeasurementMs) {
-      measureState();
-    }
-    long usedBytes = pool.getUsedBytes();
-    long limitBytes = pool.getLimitBytes();
-    if (usedBytes + addedBytes - (isExistingState ? limitBytes : 0) > limitBytes) {
+    measureStateIfDue();
+    if (exceedsLimit(addedBytes, isExistingState)) {
       String message =
           "Cannot add %d bytes to %d bytes of coordinator state: %s=%d"
-              .formatted(addedBytes, usedBytes, limitName, limitBytes);
+              .formatted(addedBytes, pool.getUsedBytes(), limitName, pool.getLimitBytes());
       // Most responses have no field for the message.
       if (!hasLoggedRefusal) {
         LOG.warn("{}", message);
@@ -126,5 +145,10 @@ public final class StateMemory {
     }
     pool.forceReserve(addedBytes);
     reservedBytes += addedBytes;
+  }
+
+  private boolean exceedsLimit(long addedBytes, boolean isExistingState) {
+    long limitBytes = pool.getLimitBytes();
+    return pool.getUsedBytes() + addedBytes - (isExistingState ? limitBytes : 0) > limitBytes;
   }
 }
