@@ -25,7 +25,6 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 
 ## Since 0.4.0
 
-- Transactions stopped for over 2 minutes, once, when open and aborted ones had filled their half of `producer_state`. By reading, the refused ones time out and add aborted ranges, so the state can last until retention.
 - A KIP-848 consumer reported a revocation 6 s after another's assignment, 6 times in 270. That was not traced.
 - A follower below its stock leader's start offset never joins the ISR if brokers lack `Describe` on the topic, as on stock. `preflight` warns, but the log hides the denial.
 - By reading, a late InitializeShareGroupState after a deletion leaves state that fences a stock coordinator which creates that group again.

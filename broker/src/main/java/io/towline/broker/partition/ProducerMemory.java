@@ -2,6 +2,8 @@ package io.towline.broker.partition;
 
 import io.towline.broker.producer.ProducerStates;
 import io.towline.config.resource.MemoryPool;
+import io.towline.storage.log.PartitionLog;
+import io.towline.storage.segment.Segment;
 import java.util.Arrays;
 import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
@@ -12,8 +14,8 @@ import org.slf4j.LoggerFactory;
  * of the partitions that hold the most. If the pool fills between two checks, the partition that
  * grows evicts its own entries.
  *
- * <p>Open and aborted transactions cannot be evicted. Once they take half of the pool, the
- * partitions that hold the most refuse new transactions.
+ * <p>Once open and aborted transactions take half of the pool, the partitions that hold the most
+ * evict their aborted ones. If that does not suffice, they refuse new transactions.
  */
 public final class ProducerMemory {
   private static final Logger LOG = LoggerFactory.getLogger(ProducerMemory.class);
@@ -42,11 +44,14 @@ public final class ProducerMemory {
     // A check that follows high usage may have to lift the limit on transactions.
     nextLowUsageCheckMs = isUsageLow ? nowMs + LOW_USAGE_CHECK_INTERVAL_MS : Long.MIN_VALUE;
     long usedBytes = Arrays.stream(mapProducers(ProducerStates::getSizeBytes)).sum();
-    long[] transactionSizes =
-        replicas.getAll().stream().mapToLong(ProducerMemory::countTransactionBytes).toArray();
+    long maxTransactionBytes = pool.getLimitBytes() / 2;
+    long[] transactionSizes = measureTransactions(Long.MAX_VALUE);
+    if (Arrays.stream(transactionSizes).sum() > maxTransactionBytes) {
+      transactionSizes =
+          measureTransactions(computePartitionLimit(transactionSizes, maxTransactionBytes));
+    }
     long transactionBytes = Arrays.stream(transactionSizes).sum();
     pool.release(pool.getUsedBytes() - usedBytes - transactionBytes);
-    long maxTransactionBytes = pool.getLimitBytes() / 2;
     replicas
         .getBroker()
         .setMaxTransactionBytes(
@@ -83,11 +88,29 @@ public final class ProducerMemory {
         .toArray();
   }
 
-  private static long countTransactionBytes(PartitionReplica replica) {
+  /** Returns each replica's bytes, after those above {@code maxBytes} have evicted what they can. */
+  private long[] measureTransactions(long maxBytes) {
+    return replicas.getAll().stream()
+        .mapToLong(replica -> countTransactionBytes(replica, maxBytes))
+        .toArray();
+  }
+
+  private static long countTransactionBytes(PartitionReplica replica, long maxBytes) {
     return replica.accessProducers(producers -> {
-      producers.getTransactions().deletePrefix(replica.getLog().getStartOffset());
+      PartitionLog log = replica.getLog();
+      producers.getTransactions().deletePrefix(log.getStartOffset());
+      // Each compaction needs all aborted ranges, and frees them with their markers.
+      if (producers.recountTransactionBytes() > maxBytes && !log.getPolicy().compacts()) {
+        producers.getTransactions().evictAborted(listSegmentOffsets(log));
+      }
       return producers.recountTransactionBytes();
     });
+  }
+
+  private static long[] listSegmentOffsets(PartitionLog log) {
+    synchronized (log) {
+      return log.getSegments().copySegments().stream().mapToLong(Segment::getBaseOffset).toArray();
+    }
   }
 
   /**

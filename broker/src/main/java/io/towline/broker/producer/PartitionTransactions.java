@@ -53,7 +53,7 @@ public final class PartitionTransactions {
    */
   private LongSet idsWithoutBatches = LongSets.EMPTY_SET;
 
-  private final AbortedTransactions aborted = new AbortedTransactions();
+  private AbortedTransactions aborted = new AbortedTransactions();
 
   /** The offset after the last marker that has left {@code ending}. */
   private long minTruncationOffset;
@@ -216,6 +216,15 @@ public final class PartitionTransactions {
     open.clear();
     addOpen(remaining);
     aborted.removeByMarkerOffset(offset -> offset >= endOffset);
+  }
+
+  /**
+   * Frees the aborted ranges that no truncation can change. A read finds them in the log again.
+   *
+   * @param segmentOffsets the base offsets of the log's segments
+   */
+  public void evictAborted(long[] segmentOffsets) {
+    aborted = aborted.evictBelow(minTruncationOffset, segmentOffsets);
   }
 
   /** Frees the aborted ranges that end below {@code logStartOffset}. */

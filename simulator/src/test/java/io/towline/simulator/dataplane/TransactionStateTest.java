@@ -16,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -137,7 +138,8 @@ class TransactionStateTest {
   }
 
   @Test
-  void refusesNewTransactionsWhileAbortedOnesFillTheMemory() {
+  void refusesNewTransactionsWhileTheAbortedOnesOfACompactedLogFillTheMemory() {
+    cluster.setTopicConfig("cleanup.policy", "compact,delete");
     transactions.setVerificationResult(ErrorCode.NONE);
     int sequence = 0;
     while (cluster.awaitError(first.produce(0, -1, createBatch(1, 0, sequence, "a"), 11))
@@ -152,6 +154,49 @@ class TransactionStateTest {
     first.getReplica(0).deleteRecords(-1);
     cluster.runFor(1_000);
     transactions.writeRecord(1, 0, sequence, "a");
+  }
+
+  /** T-1082. Two producers overlap, and abort twice as often as the whole pool could hold. */
+  @ParameterizedTest
+  @ValueSource(strings = {"follower", "replay", "snapshot", "new replica", "move"})
+  void evictsAbortedTransactionsAndFindsThemInTheLogAgain(String stateSource) throws IOException {
+    writeUntilStateIsDue();
+    var random = new SplittableRandom(1);
+    var expectedValues = new ArrayList<String>();
+    for (int sequence = 0; sequence < ScriptedBroker.PRODUCER_POOL_BYTES / 16; sequence++) {
+      for (int producerId = 1; producerId <= 2; producerId++) {
+        transactions.writeRecord(producerId, 0, sequence, producerId + "-" + sequence);
+      }
+      for (int producerId = 1; producerId <= 2; producerId++) {
+        if (random.nextInt(4) == 0) {
+          transactions.commitTransaction(producerId, 0);
+          expectedValues.add(producerId + "-" + sequence);
+        } else {
+          transactions.abortTransaction(producerId, 0);
+        }
+      }
+      if (sequence % 50 == 0) {
+        cluster.runFor(1_000);
+      }
+      if (sequence % 400 == 399) {
+        assertThat(transactions.readCommitted(1)).isEqualTo(expectedValues);
+        cluster.runFor(1_000);
+      }
+    }
+    cluster.runFor(1_000);
+    assertThat(first.getDirectories().getProducerPool().getUsedBytes())
+        .isLessThan(ScriptedBroker.PRODUCER_POOL_BYTES * 3 / 4);
+    electSecond(stateSource);
+
+    // Each round has four offsets, and its second record is inside the first one's transaction.
+    int middleSequence = ScriptedBroker.PRODUCER_POOL_BYTES / 64;
+    assertThat(transactions.readCommitted(2 + 4L * middleSequence))
+        .isEqualTo(
+            expectedValues.stream()
+                .filter(value -> Integer.parseInt(value.substring(2)) >= middleSequence)
+                .filter(value -> !value.equals("1-" + middleSequence))
+                .toList());
+    assertThat(transactions.readCommitted(1)).isEqualTo(expectedValues);
   }
 
   @Test

@@ -62,6 +62,41 @@ public final class AbortedTransactions {
     }
   }
 
+  /**
+   * Returns a copy in which the offsets below {@code endOffset} are unverified, or this if that
+   * would free nothing. This one stays exact for the reads that use it.
+   *
+   * <p>The copy keeps each range that crosses one of {@code segmentOffsets}, which ascend. If the
+   * segment with its marker is lost, only the range has the outcome.
+   */
+  public synchronized AbortedTransactions evictBelow(long endOffset, long[] segmentOffsets) {
+    var copy = new AbortedTransactions();
+    int evictedCount = 0;
+    for (var entry : ranges.long2ObjectEntrySet()) {
+      LongArrayList offsets = entry.getValue();
+      for (int index = 0; index < offsets.size(); index += 2) {
+        long firstOffset = offsets.getLong(index);
+        long markerOffset = offsets.getLong(index + 1);
+        boolean isTransaction = entry.getLongKey() != UNVERIFIED_ID;
+        if (markerOffset >= endOffset
+            || (isTransaction
+                && findSegmentIndex(segmentOffsets, firstOffset)
+                    != findSegmentIndex(segmentOffsets, markerOffset))) {
+          copy.addRange(entry.getLongKey(), firstOffset, markerOffset);
+        } else if (isTransaction) {
+          evictedCount++;
+        }
+      }
+    }
+    copy.markUnverifiedBelow(endOffset);
+    return evictedCount == 0 ? this : copy;
+  }
+
+  private static int findSegmentIndex(long[] segmentOffsets, long offset) {
+    int index = Arrays.binarySearch(segmentOffsets, offset);
+    return index < 0 ? -index - 2 : index;
+  }
+
   public boolean isUnverified(long offset) {
     return findUnverifiedOffset(offset) == offset;
   }

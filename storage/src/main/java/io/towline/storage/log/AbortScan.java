@@ -9,8 +9,8 @@ import java.util.LinkedHashMap;
 import java.util.function.BooleanSupplier;
 
 /**
- * Completes the aborted transactions of a converted log from its markers, before their first use. A
- * missing {@code .txnindex} of stock looks like a segment without aborts.
+ * Completes a log's aborted transactions from its markers, before their use. They may have been
+ * evicted, and a missing {@code .txnindex} of stock looks like a segment without aborts.
  */
 public final class AbortScan {
   private AbortScan() {}

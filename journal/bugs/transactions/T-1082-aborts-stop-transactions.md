@@ -1,0 +1,11 @@
+# T-1082: aborted transactions stop all new ones until retention
+
+- **Found by:** an independent test of memory limits, once, and reproduced in a scripted test.
+- **Symptom:** transactions stopped for over 2 minutes once open and aborted ones had filled their half of `producer_state`. Only retention ended that state.
+- **Cause:** each abort kept a range in memory for as long as its marker existed.
+- **Fix:** the partitions that hold the most evict their ranges and mark those offsets as unverified, as a converted log does. A `read_committed` fetch there scans the log for the markers first. Release 0.4.0 reads that state.
+  - The eviction replaces the object, since a read checks and uses the ranges in separate steps. A fetch in flight gets the retriable NOT_LEADER_OR_FOLLOWER.
+  - A range across two segments stays, since it alone has the outcome if the later segment is lost.
+- **Cost:** such a fetch reads its range twice, on a disk thread. It was not measured.
+- **Still a limit:** a compacted log evicts nothing, because each pass would load all ranges again. Its aborts take memory until compaction removes their markers, after `delete.retention.ms`.
+- **Test:** `TransactionStateTest.evictsAbortedTransactionsAndFindsThemInTheLogAgain` and `AbortedTransactionsTest`. The original case has no script, and was not rerun.
