@@ -7,5 +7,6 @@
   - The eviction replaces the object, since a read checks and uses the ranges in separate steps. A fetch in flight gets the retriable NOT_LEADER_OR_FOLLOWER.
   - A range across two segments stays, since it alone has the outcome if the later segment is lost.
 - **Cost:** such a fetch reads its range twice, on a disk thread. It was not measured.
+  By reading, the comparison of a stray takes unverified records for committed ones, as in a converted log.
 - **Still a limit:** a compacted log evicts nothing, because each pass would load all ranges again. Its aborts take memory until compaction removes their markers, after `delete.retention.ms`.
 - **Test:** `TransactionStateTest.evictsAbortedTransactionsAndFindsThemInTheLogAgain` and `AbortedTransactionsTest`. The original case has no script, and was not rerun.

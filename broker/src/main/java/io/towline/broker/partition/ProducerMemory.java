@@ -88,7 +88,9 @@ public final class ProducerMemory {
         .toArray();
   }
 
-  /** Returns each replica's bytes, after those above {@code maxBytes} have evicted what they can. */
+  /**
+   * Returns each replica's bytes, after those above {@code maxBytes} have evicted what they can.
+   */
   private long[] measureTransactions(long maxBytes) {
     return replicas.getAll().stream()
         .mapToLong(replica -> countTransactionBytes(replica, maxBytes))

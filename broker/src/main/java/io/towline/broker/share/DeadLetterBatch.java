@@ -59,7 +59,10 @@ final class DeadLetterBatch {
   private int oversizedCount;
   private long firstOversizedOffset;
 
-  /** The batch stays within {@code reservedBytes}. A letter above {@code maxBytes} omits its record's headers, and then its key and value. */
+  /**
+   * The batch stays within {@code reservedBytes}. A letter above {@code maxBytes} omits its
+   * record's headers, and then its key and value.
+   */
   DeadLetterBatch(
       ShareKey key,
       PartitionReplica replica,

@@ -144,7 +144,8 @@ record StateApi<
               ReadShareGroupStateSummaryRequest.class,
               Coordinator.Access.READ,
               (shard, key, entry, _) ->
-                  completedFuture(shard.readSummary(key, entry.leaderEpoch() == ShareLogEpochs.QUERY_EPOCH)),
+                  completedFuture(
+                      shard.readSummary(key, entry.leaderEpoch() == ShareLogEpochs.QUERY_EPOCH)),
               (groupId, topics) ->
                   new ReadShareGroupStateSummaryRequest(
                       groupId, listTopics(topics, ReadShareGroupStateSummaryRequest.Topic::new)),
@@ -163,9 +164,7 @@ record StateApi<
       ShareCoordinator coordinator, ShareKey key, E entry, Object sender) {
     return Responses.recover(
         coordinator.runDeferred(
-            key.toCoordinatorKey(),
-            access,
-            shard -> operation.apply(shard, key, entry, sender)),
+            key.toCoordinatorKey(), access, shard -> operation.apply(shard, key, entry, sender)),
         refused -> refusalFactory.apply(key.partition(), refused));
   }
 

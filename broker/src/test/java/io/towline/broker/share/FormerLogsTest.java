@@ -47,8 +47,7 @@ class FormerLogsTest {
               .findFirst()
               .orElse(shorterSize);
 
-      ShareLogEpochs stored =
-          FormerLogs.describeEpochs(createHistory(former), former.size());
+      ShareLogEpochs stored = FormerLogs.describeEpochs(createHistory(former), former.size());
 
       assertThat(FormerLogs.findCommonEnd(createHistory(current), current.size(), stored))
           .as("former=%s current=%s", former, current)
@@ -58,8 +57,7 @@ class FormerLogsTest {
 
   @Test
   void findsNoLossInALogWhoseStartHasPassedTheStoredEpochs() {
-    ShareLogEpochs stored =
-        FormerLogs.describeEpochs(createHistory(List.of(0, 0, 1)), 3);
+    ShareLogEpochs stored = FormerLogs.describeEpochs(createHistory(List.of(0, 0, 1)), 3);
 
     assertThat(FormerLogs.findCommonEnd(EpochCache.EMPTY.assign(7, 50), 60, stored)).isEqualTo(3);
     assertThat(FormerLogs.findCommonEnd(EpochCache.EMPTY, 60, stored)).isEqualTo(3);
@@ -81,8 +79,11 @@ class FormerLogsTest {
 
   @Test
   void findsALossBelowThePositionInAnEmptiedLogWithoutEpochs() {
-    ShareLogEpochs stored = FormerLogs.describeEpochs(
-        new RetainedEpochs(ShareLogEpochs.UNKNOWN, 4).mergeHistory(EpochCache.EMPTY, 4, /* leaderEpoch= */ 2), 4);
+    ShareLogEpochs stored =
+        FormerLogs.describeEpochs(
+            new RetainedEpochs(ShareLogEpochs.UNKNOWN, 4)
+                .mergeHistory(EpochCache.EMPTY, 4, /* leaderEpoch= */ 2),
+            4);
 
     assertThat(stored.coversOffsetsBelow(4)).isTrue();
     assertThat(FormerLogs.findCommonEnd(createHistory(List.of(0, 0, 3, 3, 3)), 5, stored))

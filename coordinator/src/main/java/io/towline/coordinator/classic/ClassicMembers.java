@@ -84,7 +84,9 @@ final class ClassicMembers extends MemberIndex<ClassicMember> {
         .allMatch(member -> member == joining || member.getProtocolNames().contains(protocolName));
   }
 
-  /** Like {@link #isSupported}, but ignores the members whose protocols a rebalance would reveal. */
+  /**
+   * Like {@link #isSupported}, but ignores the members whose protocols a rebalance would reveal.
+   */
   boolean mayBeSupported(String protocolName, @Nullable ClassicMember joining) {
     return getAll().stream()
         .filter(member -> member != joining && member.hasAllProtocols)

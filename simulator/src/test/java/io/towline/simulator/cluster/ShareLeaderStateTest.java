@@ -478,7 +478,8 @@ class ShareLeaderStateTest {
     cluster
         .getQuorum()
         .getNetwork()
-        .block(message -> isBlocked.get() && message.body() instanceof WriteShareGroupStateResponse);
+        .block(
+            message -> isBlocked.get() && message.body() instanceof WriteShareGroupStateResponse);
     BiFunction<Integer, Long, ErrorCode> acceptor =
         (sessionEpoch, offset) -> {
           var batch =

@@ -24,7 +24,8 @@ class AbortedTransactionsTest {
     assertThat(copy.findFirstOffset(1, 11)).isEqualTo(AbortedTransactions.NOT_ABORTED);
     assertThat(copy.findFirstOffset(2, 9)).isEqualTo(8);
     assertThat(copy.findFirstOffset(1, 14)).isEqualTo(13);
-    assertThat(LongStream.range(0, 20)).allMatch(offset -> copy.isUnverified(offset) == offset < 15);
+    assertThat(LongStream.range(0, 20))
+        .allMatch(offset -> copy.isUnverified(offset) == offset < 15);
     assertThat(copy.evictBelow(15, SEGMENT_OFFSETS)).isSameAs(copy);
     assertThat(aborted.findFirstOffset(1, 5)).isEqualTo(5);
     assertThat(aborted.isUnverified(5)).isFalse();
