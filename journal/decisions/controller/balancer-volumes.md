@@ -25,5 +25,5 @@ The cost is that one small volume limits the size of every replica that its brok
 
 ## A copy that stops fitting
 
-Other logs grow during a copy. It is reverted when its rest would pass 90% of its volume, or 95% in a drain. At the plan's own limit, the space that the revert frees would make the next plan repeat the move.
+Other logs grow during a copy. It is reverted when its rest would pass 90% of its volume, or 95% in a drain, or would enter the default reserve, of which plans leave 1.25 times free. At the plan's own limit, the space that the revert frees would make the next plan repeat the move.
 For the same reason, a directory that reports to be below its reserve only marks the move as blocked: the controller does not know that reserve, and would choose the broker again.

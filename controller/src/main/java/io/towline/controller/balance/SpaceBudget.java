@@ -78,7 +78,8 @@ final class SpaceBudget {
 
   /**
    * Returns whether the rest of a copy would take its volume more than halfway from the move's
-   * limit to 100%. That margin keeps the next plan from repeating the move.
+   * limit to 100%, or into its reserve. Either exceeds the plan's limit, which keeps the next plan
+   * from repeating the move.
    */
   boolean willOverflow(MetadataView image, Move move) {
     PartitionEntry entry = MoveExecutor.findEntry(image, move.topicId(), move.index());
@@ -89,7 +90,7 @@ final class SpaceBudget {
       if (entry != null && load != null && !entry.partition().isInIsr(brokerId)) {
         int volumeIndex = load.findVolumeIndex(BrokerLoad.createKey(entry.topic(), move.index()));
         if (getRemainingBytes(image, move, load)
-            > load.volumes().getHeadroomBytes(volumeIndex, percent)) {
+            > load.volumes().getProducibleBytes(volumeIndex, percent)) {
           return true;
         }
       }

@@ -199,6 +199,19 @@ class BlockedMoveTest {
   }
 
   @Test
+  void drainsNothingCloseToTheReserveOfASmallVolume() {
+    cluster.startBrokers(0, 4).capacitiesBytes.put(3, 112 * MIB);
+    controller.createTopic("events", 0, 1, 2);
+
+    runCommand(new BalanceCommand.Drain(List.of(0)), MINUTE_MS);
+    assertThat(cluster.countReplicas(3)).as("at 89.3%").isZero();
+
+    cluster.capacitiesBytes.put(3, 115 * MIB);
+    cluster.runFor(3 * MINUTE_MS);
+    assertThat(cluster.countReplicas(3)).as("at 87.0%").isOne();
+  }
+
+  @Test
   void drainsWithinTheRacksInUseBesideAStoppedRack() {
     cluster.startBrokers(0, 2).startBrokers(3, 5);
     controller.createTopic("events", 0, 1, 3);

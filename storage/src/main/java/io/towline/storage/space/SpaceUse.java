@@ -25,7 +25,7 @@ public enum SpaceUse {
   }
 
   /** Returns the free space that such writes must leave. */
-  long getMinFreeBytes(long reserveBytes) {
+  public long getMinFreeBytes(long reserveBytes) {
     return reserveBytes / 4 * reserveQuarterCount;
   }
 }

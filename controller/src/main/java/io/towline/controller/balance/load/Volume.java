@@ -1,5 +1,8 @@
 package io.towline.controller.balance.load;
 
+import io.towline.storage.space.SpaceStatus;
+import io.towline.storage.space.SpaceUse;
+
 /**
  * A file system with one or more of a broker's log directories.
  *
@@ -22,6 +25,12 @@ record Volume(
   long getHeadroomBytes(int percent) {
     long capacityBytes = Math.min(totalBytes, Math.max(MIN_CAPACITY_BYTES, logBytes + usableBytes));
     return usableBytes - capacityBytes / 100 * (100 - percent);
+  }
+
+  /** As {@link #getHeadroomBytes}, but also leaves what a default reserve denies to {@code use}. */
+  long getCopyableBytes(int percent, SpaceUse use) {
+    long reserveBytes = SpaceStatus.computeReserveBytes(SpaceStatus.AUTOMATIC_RESERVE, totalBytes);
+    return Math.min(getHeadroomBytes(percent), usableBytes - use.getMinFreeBytes(reserveBytes));
   }
 
   /** Returns whether both have the same size and free space, and their logs fit the used space. */

@@ -3,6 +3,7 @@ package io.towline.controller.balance.load;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.data.DescribeLogDirsResponse;
 import io.towline.protocol.message.data.DescribeLogDirsResponse.Directory;
+import io.towline.storage.space.SpaceUse;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -62,6 +63,11 @@ public final class Volumes {
     return index < 0 ? UNLIMITED_BYTES : all.get(index).getHeadroomBytes(percent);
   }
 
+  /** Returns the bytes that leave a volume below {@code percent} and open to producers. */
+  public long getProducibleBytes(int index, int percent) {
+    return index < 0 ? UNLIMITED_BYTES : all.get(index).getCopyableBytes(percent, SpaceUse.PRODUCE);
+  }
+
   /** Returns the size of the volumes that accept replicas, or {@link BrokerLoad#UNKNOWN}. */
   public long getTotalBytes() {
     return sumBytes(Volume::totalBytes);
@@ -77,10 +83,13 @@ public final class Volumes {
     return Math.max(1, candidates.size());
   }
 
-  /** Returns the bytes that fit below {@code percent}, whichever volume the broker chooses. */
+  /**
+   * Returns the bytes that fit below {@code percent} and beside the reserve, whichever volume the
+   * broker chooses.
+   */
   public long getMinHeadroomBytes(int percent) {
     return candidates.stream()
-        .mapToLong(volume -> volume.getHeadroomBytes(percent))
+        .mapToLong(volume -> volume.getCopyableBytes(percent, SpaceUse.MOVE))
         .min()
         .orElse(UNLIMITED_BYTES);
   }

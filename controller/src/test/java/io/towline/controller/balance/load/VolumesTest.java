@@ -54,6 +54,15 @@ class VolumesTest {
   }
 
   @Test
+  void leavesTheReserveFreeInADrain() {
+    Volumes volumes = createVolumes(true, createDirectory("/a", 500, 500));
+
+    assertThat(volumes.getMinHeadroomBytes(80)).isEqualTo(300 * MB);
+    assertThat(volumes.getMinHeadroomBytes(90)).isEqualTo(375 * MB);
+    assertThat(volumes.getProducibleBytes(0, 95)).isEqualTo(400 * MB);
+  }
+
+  @Test
   void listsAFillingVolumeOnlyIfTheOthersCannotRelieveIt() {
     Directory filling = createDirectory("/a", 100, 200, 700);
 
