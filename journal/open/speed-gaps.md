@@ -9,4 +9,4 @@
 | With 300 stock brokers, a rebalance has 0.83 of stock's speed and a p99 that is 1.1 times shorter. The targets are 1x and 2x | The slowest broker's own work is nearly the whole duration. In a model, halving its p99 costs 8 to 14% even with exact reports | [Unpaced completions, larger windows, and pacing by the 90th percentile](../decisions/controller/slow-broker-pacing.md#stock-brokers) | The last of those on real brokers |
 | With 18 stock brokers, both figures are stock's within the noise | The whole rebalance is admitted before a heartbeat shows a delay | [Unpaced completions, and waiting for one broker's report](../decisions/controller/slow-broker-pacing.md#18-real-brokers) | More runs of the second, which may halve the producers' p99 |
 | Large batches reach 0.54 of stock's rate | Three synced replicas write 608 MiB/s, where one direct writer reaches 599 on that disk. Stock does not sync | [Direct writes](../decisions/storage/direct-writes.md) and [shared flushes](../decisions/storage/shared-flushes.md) | A run with a disk for each broker |
-| Cached reads reach 0.50 of stock's rate | Verifying the batches takes 27% of the samples, beside 56% for `sendfile` | [Reads from segments](../decisions/storage/reads-from-segments.md) | |
+| Cached reads reach 0.50 of stock's rate | Verifying the batches takes 27% of the samples, beside 56% for `sendfile`. Verified chunks have since replaced that, at about a third more CPU time | [Reads from segments](../decisions/storage/reads-from-segments.md) | |

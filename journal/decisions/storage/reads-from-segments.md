@@ -10,7 +10,7 @@ Method: three brokers on tmpfs, 100 partitions, 256 KB batches, one reading conn
 | Stock, `sendfile` | 4,874; 3,873 | 0.55; 0.69 |
 | Read, verify and send a buffer from Netty's pooled allocator | 2,477 | 1.11 |
 | The same from its adaptive allocator, which keeps empty chunks | 2,651 | 1.01 |
-| Read and verify, free the buffer, and `sendfile` the range (kept) | 2,822, beside stock's 3,873 | 0.91 |
+| Read and verify, free the buffer, and `sendfile` the range (release 0.4.0) | 2,822, beside stock's 3,873 | 0.91 |
 | TLS: stock | 1,748 | 1.73 |
 | TLS: encrypt the whole response | 934 | 2.41 |
 | TLS: adaptive allocator, and chunks of 240 KB as the socket drains (kept) | 1,843 | 1.24 |
@@ -43,3 +43,19 @@ A read of 512 KiB or more now uses direct I/O unless its whole range is in the p
 
 **Cost.** The read no longer overlaps the previous response, so one consumer is a third slower, and each group that replays the same old records reads them from the disk.
 In return, a replay no longer displaces recent records from the page cache. Every large read also pays one `mincore` call.
+
+## Verified chunks instead of `sendfile`
+
+**Problem.** `sendfile` sent whatever the file had by then ([D-310](../../bugs/storage/D-310-damage-after-verification.md)). Each chunk of 64 KiB is now read again, compared with a checksum from the verification, and copied to the socket.
+
+One broker on tmpfs, batches of 250 KB, fetches of 4 MiB on one connection. Three alternating runs of 10 s, after a warm-up that checked the records, on a machine with a load of about 90:
+
+| Design | MB/s | Broker CPU, ms/MB |
+|---|---|---|
+| `sendfile` | 803; 983; 870 | 1.30; 1.11; 1.23 |
+| Verified chunks (kept) | 648; 771; 612 | 1.67; 1.40; 1.65 |
+
+It is kept because it ends a wrong answer. The socket now has a copy, so a truncation no longer has to replace a segment's file ([D-307](../../bugs/storage/D-307-truncation-changes-response.md)).
+
+**Not built.** Sending from the verified buffer, and freeing that only once the reader is slow, should cost a fast reader what the third row of the first table did. It would hold response memory for that time.
+Locking the pages in memory instead would be limited by `RLIMIT_MEMLOCK`, which is usually 8 MiB.

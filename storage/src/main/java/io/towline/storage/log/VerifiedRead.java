@@ -4,11 +4,14 @@ import io.towline.protocol.FileLease;
 import io.towline.protocol.Records;
 import io.towline.storage.cache.FileCache;
 import io.towline.storage.segment.Segment;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.function.IntFunction;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Batches that a read has verified, whose file stays open until this is closed. */
@@ -67,7 +70,8 @@ public final class VerifiedRead implements Closeable {
     return source.lease().getFile().getRegion(source.position(), batches.remaining())
                 instanceof Records.File region
             && source.lease().tryPin()
-        ? new RegionLease(log, region, source.lease(), source.truncationCount())
+        ? new RegionLease(
+            log, region, source.lease(), source.truncationCount(), computeChunkChecksums())
         : null;
   }
 
@@ -78,9 +82,37 @@ public final class VerifiedRead implements Closeable {
     }
   }
 
+  private IntList computeChunkChecksums() {
+    var checksums = new IntArrayList(Math.ceilDiv(batches.remaining(), FileLease.CHUNK_BYTES));
+    for (int index = batches.position(); index < batches.limit(); index += FileLease.CHUNK_BYTES) {
+      checksums.add(
+          computeChecksum(
+              batches.slice(index, Math.min(FileLease.CHUNK_BYTES, batches.limit() - index))));
+    }
+    return checksums;
+  }
+
+  private static int computeChecksum(ByteBuffer bytes) {
+    var checksum = new CRC32C();
+    checksum.update(bytes.duplicate());
+    return (int) checksum.getValue();
+  }
+
   private record RegionLease(
-      Log log, Records.File region, FileCache.Lease lease, long truncationCount)
+      Log log, Records.File region, FileCache.Lease lease, long truncationCount, IntList checksums)
       implements FileLease {
+    @Override
+    public ByteBuffer readChunk(int chunkIndex, ByteBuffer buffer) throws IOException {
+      ByteBuffer chunk = FileLease.super.readChunk(chunkIndex, buffer);
+      if (computeChecksum(chunk) != checksums.getInt(chunkIndex)) {
+        // The reader's next fetch verifies the segment again, and starts its repair.
+        throw new IOException(
+            "A segment of %s has changed near position=%d since its verification"
+                .formatted(log.directory, region.position() + (long) chunkIndex * CHUNK_BYTES));
+      }
+      return chunk;
+    }
+
     @Override
     public boolean isValid() {
       synchronized (log) {

@@ -2,6 +2,7 @@ package io.towline.storage.log;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.FileLease;
 import io.towline.storage.store.LogStore;
@@ -30,6 +31,32 @@ class VerifiedReadTest {
         TestLogs.append(log, count, "a=" + count);
       }
       store.close(1);
+    }
+  }
+
+  @Test
+  void sendsNoChunkThatHasChangedSinceItsVerification(@TempDir Path logDirectory)
+      throws IOException {
+    try (Log log = TestLogs.openLog(logDirectory)) {
+      TestLogs.append(log, 0, "a=" + "v".repeat(FileLease.CHUNK_BYTES));
+      log.flush();
+    }
+    try (Log log = TestLogs.openLog(logDirectory);
+        var read = VerifiedRead.open(log, 0, 1, 1 << 20, true, true, ByteBuffer::allocate)) {
+      FileLease lease = requireNonNull(read.leaseRegion(1));
+      var buffer = ByteBuffer.allocate(FileLease.CHUNK_BYTES);
+      int restBytes = read.getBatches().remaining() - FileLease.CHUNK_BYTES;
+      assertThat(lease.readChunk(1, buffer))
+          .isEqualTo(read.getBatches().slice(FileLease.CHUNK_BYTES, restBytes));
+      Path segment = logDirectory.resolve("00000000000000000000.log");
+      byte[] bytes = Files.readAllBytes(segment);
+      bytes[bytes.length - 2] ^= 1;
+      Files.write(segment, bytes);
+
+      assertThat(lease.readChunk(0, buffer))
+          .isEqualTo(read.getBatches().slice(0, FileLease.CHUNK_BYTES));
+      assertThatThrownBy(() -> lease.readChunk(1, buffer)).hasMessageContaining("has changed");
+      lease.release();
     }
   }
 

@@ -7,14 +7,12 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.UnpooledDirectByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.DefaultFileRegion;
 import io.netty.channel.FileRegion;
 import io.netty.util.AbstractReferenceCounted;
 import io.netty.util.concurrent.ScheduledFuture;
 import io.towline.network.MemoryLimitException;
 import io.towline.protocol.FileLease;
 import io.towline.protocol.Records;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -123,21 +121,7 @@ public final class ResponseBuffers extends AbstractReferenceCounted {
                   MILLISECONDS);
     }
     retain();
-    return new DefaultFileRegion(file.channel(), file.position(), file.sizeBytes()) {
-      // The transport calls this before each sendfile.
-      @Override
-      public void open() throws IOException {
-        if (!lease.isValid()) {
-          throw new IOException("The log was truncated while its records were being sent");
-        }
-        super.open();
-      }
-
-      @Override
-      protected void deallocate() {
-        ResponseBuffers.this.release();
-      }
-    };
+    return new LeasedRegion(lease, this::release);
   }
 
   @Override
