@@ -86,6 +86,7 @@ An independent review compared these tests and checkers with release 0.2.0, or w
 | `TransactionalOffsetsTest` and `CoordinatorHarness` | Helpers moved into the harness | As strict, by the same check. `writeMarker` followed later, unchanged |
 | `ConsumerGroupTest.refusesOneTransactionOfAnExpiredMemberUnlessItHasFetchedOffsets` | The retry must be refused too, and the next commit follows a marker (T-84) | Stricter, by an independent check |
 | `RestartedSequenceTest.confirmsTheRetryOfADeletedBatchOnceItsClientHasRenewedTheTimestamp` | An election removed the leader's checksums (T-48) | Was narrower. **Restored:** it runs with and without the election |
+| `VerifiedReadTest.keepsTheBytesOfALeasedRegionThroughATruncation`; the expected failure of D-310 | Both now read through `FileLease.readChunk`, as the network does | They require an error instead of the former bytes, since no socket refers to the file any more |
 | `LogStoreTest.savesTheStateDurablyDespiteAConcurrentPrefixDeletion`; the expected failures of D-152, D-650 and D-651 | The first was deleted with the method that it tested (T-48). The others moved to `FullVolumeTest` and `FullVolumeRecoveryTest` | They must pass. That of D-650 fills the volume before the power loss instead of after it, and adds a measurement. That of D-651 also runs the repair thread's task |
 | The other cases of `RestartedSequenceTest` and `KnownCompatibilityBugsTest` that 8a2f26af and fef1b4dd changed | The same election; the recognized librdkafka's case of T-57 moved to `SequenceGapTest` | As strict, by an independent check of producers. The two cases of kafkajs no longer have the election |
 | `RestartedSequenceTest.confirmsTheRetryOfADeletedBatchOfAClientThatMayBeKafkajs` | Replaced by a test that expects the refusal, when its fix was undone (T-72) | **Weaker** than with the fix, and as strict as before it: the confirmation is expected to fail |

@@ -5,4 +5,5 @@
 - **Cause:** `sendfile` queues the file's pages. A truncation in place zeroes the rest of the page at the cut, and later appends overwrite it.
 - **Fix:** a segment records how far it was ever offered to `sendfile`. A truncation below that copies the kept prefix to `BASE.log.truncated`, and renames it over the segment.
 - **Cost:** a copy of up to one segment, only when committed records are truncated. Without twice that much free space, the file is still truncated in place.
-- **Test:** `VerifiedReadTest.keepsTheBytesOfALeasedRegionThroughATruncation`.
+- **Replaced:** since [D-310](D-310-damage-after-verification.md), the socket gets a copy of verified bytes, so every truncation is in place again.
+- **Test:** `VerifiedReadTest.sendsNoBytesThatHaveReplacedALeasedRegion`.

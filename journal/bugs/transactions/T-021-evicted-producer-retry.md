@@ -17,4 +17,6 @@
 - **Not built: an exact bitmap of the evicted ids,** at 2 bytes or less each. It has no false match, but also no sequence, so it cannot tell a retry from an idle producer's next batch. A refusal would fail such batches without any fault.
   A search of the log reads at most 64 MiB, and the first attempt lies behind the batches of several hundred thousand other producers. It would also only raise the limit.
 - **Not built: positions on the disk.** That is the only exact design. It needs a new file for each log, which a new replica, a move and a truncation must all carry along.
+- **No fix within the memory.** Take n producers that each have sent one batch, of which any subset was stored, and let retention delete those batches. A right answer to each retry tells whether it was stored, so the state needs n bits, and n has no bound.
+  Only storage that grows with n, or a refusal of some valid batches, avoids the duplicate. The first is the design above, which remains untried.
 - **Tests.** `ProducerStateTest.storesNoRenewedRetryOfARecentlyEvictedProducer`. Expected to fail: `.storesNoRenewedRetryOfAProducerWhosePositionIsEvicted`.

@@ -123,7 +123,6 @@ final class SegmentReads {
           log,
           batches,
           new VerifiedRead.Source(
-              plan.segment,
               lease.retain(),
               end.position() - batches.remaining(),
               end.offset(),

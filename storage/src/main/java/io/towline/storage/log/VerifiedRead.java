@@ -3,7 +3,6 @@ package io.towline.storage.log;
 import io.towline.protocol.FileLease;
 import io.towline.protocol.Records;
 import io.towline.storage.cache.FileCache;
-import io.towline.storage.segment.Segment;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.Closeable;
@@ -17,8 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Batches that a read has verified, whose file stays open until this is closed. */
 public final class VerifiedRead implements Closeable {
   /** Where the batches are in their file, as of the log's {@code truncationCount}. */
-  record Source(
-      Segment segment, FileCache.Lease lease, int position, long endOffset, long truncationCount) {}
+  record Source(FileCache.Lease lease, int position, long endOffset, long truncationCount) {}
 
   private final Log log;
   private final ByteBuffer batches;
@@ -57,15 +55,12 @@ public final class VerifiedRead implements Closeable {
   /**
    * Returns the same bytes as a region of their file, which the caller must release. Returns null
    * if they were not read from a local file, or too many regions are leased. It does the same if
-   * they end above {@code committedOffset}: the truncation of bytes that the kernel may still be
-   * sending costs a copy of their segment.
+   * they end above {@code committedOffset}: a truncation closes the connections that await a
+   * region.
    */
   public @Nullable FileLease leaseRegion(long committedOffset) throws IOException {
     if (source == null || source.endOffset() > committedOffset) {
       return null;
-    }
-    synchronized (log) {
-      source.segment().markSentUpTo(source.position() + batches.remaining());
     }
     return source.lease().getFile().getRegion(source.position(), batches.remaining())
                 instanceof Records.File region

@@ -55,9 +55,6 @@ public final class Segment {
   /** Owned by the writer: where the recovered bytes begin that no sync is known to cover. */
   int unverifiedPosition = NO_TRUNCATION;
 
-  /** The kernel may still be sending the file's pages below this position. */
-  volatile int sentEndPosition;
-
   /** Where recent file reads ended, since sequential readers continue there. */
   private final @Nullable Boundary[] readHints = new Boundary[READ_HINT_COUNT];
 
@@ -190,10 +187,6 @@ public final class Segment {
       firstCheckTimeMs = nowMs;
     }
     return firstCheckTimeMs;
-  }
-
-  public void markSentUpTo(int endPosition) {
-    sentEndPosition = Math.max(sentEndPosition, endPosition);
   }
 
   public void addReadHint(Boundary boundary) {

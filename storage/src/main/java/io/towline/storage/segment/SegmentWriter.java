@@ -2,7 +2,6 @@ package io.towline.storage.segment;
 
 import io.towline.protocol.Uuid;
 import io.towline.storage.cache.FileCache;
-import io.towline.storage.disk.DamagedFiles;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.DiskFile;
 import java.io.IOException;
@@ -27,7 +26,6 @@ public final class SegmentWriter {
   static final byte FILL = 0x7f;
 
   private static final String DELETED_SUFFIX = ".log.deleted";
-  private static final String TRUNCATED_SUFFIX = ".log.truncated";
   private static final int COPY_BYTES = 1 << 20;
 
   /** A write of this share of the preallocation step or more gains less than the fill costs. */
@@ -171,9 +169,6 @@ public final class SegmentWriter {
   public void write(Write write, boolean syncs, boolean usesPageCache) throws IOException {
     Segment segment = write.segment;
     prepareDirectory(syncs);
-    if (write.truncation < segment.sentEndPosition) {
-      replaceWithPrefix(segment, write.truncation);
-    }
     try (FileCache.Lease lease = files.openForWrite(segment.path)) {
       DiskFile file = lease.getFile();
       if (segment.fileBytes < 0) {
@@ -268,32 +263,6 @@ public final class SegmentWriter {
     if (!isRewriting) {
       file.sync();
     }
-    segment.fileBytes = sizeBytes;
-  }
-
-  /**
-   * Truncates by replacing the file, because a truncation in place changes pages that {@code
-   * sendfile} has queued on a socket. Only the loss of committed records requires this.
-   */
-  private void replaceWithPrefix(Segment segment, int sizeBytes) throws IOException {
-    // Without the space for a copy, the receiver's checksums remain the only protection.
-    if (disk.getUsableBytes(directory) < 2L * sizeBytes) {
-      return;
-    }
-    Path prefix = segment.getSibling(TRUNCATED_SUFFIX);
-    if (!DamagedFiles.copyReadableBlocks(disk, segment.path, prefix, sizeBytes)) {
-      return;
-    }
-    IndexFile.delete(disk, segment);
-    readerExclusion.lock();
-    try {
-      files.evict(segment.path);
-      disk.rename(prefix, segment.path);
-      segment.sentEndPosition = 0;
-    } finally {
-      readerExclusion.unlock();
-    }
-    disk.syncDirectory(directory);
     segment.fileBytes = sizeBytes;
   }
 

@@ -91,9 +91,8 @@ class VerifiedReadTest {
     }
   }
 
-  /** A socket keeps the pages that {@code sendfile} has passed to it, as this lease does. */
   @Test
-  void keepsTheBytesOfALeasedRegionThroughATruncation() throws IOException {
+  void sendsNoBytesThatHaveReplacedALeasedRegion() throws IOException {
     try (LogStore store = TestLogs.openStore(root, 1);
         var read = openRead(store.getLogs().getFirst())) {
       FileLease lease = requireNonNull(read.leaseRegion(10));
@@ -104,7 +103,9 @@ class VerifiedReadTest {
       }
       store.checkpoint();
 
-      assertThat(lease.region().toBuffer()).isEqualTo(read.getBatches());
+      assertThat(lease.isValid()).isFalse();
+      assertThatThrownBy(() -> lease.readChunk(0, ByteBuffer.allocate(FileLease.CHUNK_BYTES)))
+          .hasMessageContaining("has changed");
       lease.release();
     }
     try (LogStore store = TestLogs.openStore(root, 1)) {
