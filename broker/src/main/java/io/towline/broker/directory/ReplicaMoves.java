@@ -99,7 +99,7 @@ public final class ReplicaMoves {
     var move =
         new Move(replica, replica.getReplicaLog(), replica.getReplicaLog().createMoveTarget(store));
     moves.put(replica.getId(), move);
-    move.source.get().setCompactionPaused(true);
+    move.source.get().getRewrites().setCompactionPaused(true);
     startCopy(move);
   }
 
@@ -154,7 +154,7 @@ public final class ReplicaMoves {
 
   private void removeMove(Move move, boolean deletesUnusedLog) {
     moves.remove(move.replica.getId());
-    move.replica.getLog().setCompactionPaused(false);
+    move.replica.getLog().getRewrites().setCompactionPaused(false);
     ReplicaLog unused = isSwitched(move) ? move.source : move.target;
     if (deletesUnusedLog) {
       unused.getStore().delete(unused.get());

@@ -31,7 +31,7 @@ public final class DirectoryRemoval {
    * @return the directory's new path, which is not synced yet, or null if the log had no files
    */
   public @Nullable Path releaseDirectory() throws IOException {
-    log.rewriteLock.lock();
+    log.getRewrites().getLock().lock();
     log.writeLock.lock();
     try {
       if (!isDirectoryReleased) {
@@ -50,21 +50,21 @@ public final class DirectoryRemoval {
       return deletedDirectory;
     } finally {
       log.writeLock.unlock();
-      log.rewriteLock.unlock();
+      log.getRewrites().getLock().unlock();
     }
   }
 
   /** Flushes an idle log and renames its directory to a stray one. Delete the log next. */
   public void renameToStray(String reason) throws IOException {
-    log.cancelRewrites();
-    log.rewriteLock.lock();
+    log.getRewrites().cancelRewrites();
+    log.getRewrites().getLock().lock();
     log.writeLock.lock();
     try {
       log.flushSegments();
       log.writer.renameDirectoryToStray(reason, log.getStartOffset());
     } finally {
       log.writeLock.unlock();
-      log.rewriteLock.unlock();
+      log.getRewrites().getLock().unlock();
     }
   }
 

@@ -21,8 +21,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +39,7 @@ public final class PartitionLog extends Log {
   private final StartState startState = new StartState(this);
   private final MatchedEpochState matchedEpoch = new MatchedEpochState(this);
   private final LogDurability durability = new LogDurability(this);
+  private final RewriteControl rewrites = new RewriteControl(this);
   private final DirectoryRemoval removal;
   private final RemotePrefixState remotePrefix = new RemotePrefixState(this);
   private volatile LogPolicy policy = LogPolicy.RETAIN_ALL;
@@ -51,9 +50,6 @@ public final class PartitionLog extends Log {
   private volatile boolean isCreationDurable;
   private volatile boolean isDeleted;
   private volatile boolean hasMissingRecords;
-  private volatile boolean isCompactionPaused;
-  private volatile boolean areRewritesCanceled;
-  private volatile boolean isImportingCompaction;
   private volatile LogStateProvider stateProvider = LogStateProvider.NONE;
 
   /** Null during recovery and after deletion, when changes are not recorded. */
@@ -61,12 +57,6 @@ public final class PartitionLog extends Log {
 
   /** Stays set after deletion, which a flush that is still running must make durable first. */
   private volatile @Nullable WriteAheadLog wal;
-
-  /**
-   * Held during a compaction pass or a repair, and while a {@link SegmentRewrite} has a file in the
-   * directory. Taken before {@code writeLock}.
-   */
-  final Lock rewriteLock = new ReentrantLock();
 
   // Guarded by the monitor.
   CompactionProgress compaction = CompactionProgress.NONE;
@@ -104,6 +94,10 @@ public final class PartitionLog extends Log {
 
   public MatchedEpochState getMatchedEpoch() {
     return matchedEpoch;
+  }
+
+  public RewriteControl getRewrites() {
+    return rewrites;
   }
 
   public DirectoryRemoval getRemoval() {
@@ -177,39 +171,6 @@ public final class PartitionLog extends Log {
     if (owner != null && sizeBytes > 0) {
       durability.updateBypassing(owner, sizeBytes);
     }
-  }
-
-  public boolean isCompactionPaused() {
-    return isCompactionPaused;
-  }
-
-  /** A pass that is running may still replace one run of segments. */
-  public synchronized void setCompactionPaused(boolean isPaused) {
-    isCompactionPaused = isPaused;
-  }
-
-  public Lock getRewriteLock() {
-    return rewriteLock;
-  }
-
-  /**
-   * Whether the holder of the rewrite lock must give up, because the directory is being removed.
-   */
-  public boolean areRewritesCanceled() {
-    return areRewritesCanceled || isDeleted;
-  }
-
-  void cancelRewrites() {
-    areRewritesCanceled = true;
-  }
-
-  /** Whether a repair has begun to import another replica's compaction, and is not complete. */
-  public boolean isImportingCompaction() {
-    return isImportingCompaction;
-  }
-
-  public void setImportingCompaction(boolean isImporting) {
-    isImportingCompaction = isImporting;
   }
 
   /** Returns whether the log, with all changes up to {@code revision}, survives a power loss. */
@@ -427,7 +388,9 @@ public final class PartitionLog extends Log {
   @Override
   boolean areAppendsTransient() {
     // A move to another directory, which pauses the compaction, ends with batches from the cache.
-    return durability.isBypassing() && writeMode != WriteMode.CACHED && !isCompactionPaused;
+    return durability.isBypassing()
+        && writeMode != WriteMode.CACHED
+        && !rewrites.isCompactionPaused();
   }
 
   @Override

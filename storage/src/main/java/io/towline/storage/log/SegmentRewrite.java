@@ -50,10 +50,10 @@ public record SegmentRewrite(PartitionLog log, List<Segment> run, long truncatio
     var output = new Segment(log.directory, run.getFirst().getBaseOffset());
     Path outputPath = output.getSibling(OUTPUT_SUFFIX);
     // Holding this lock keeps the directory from being renamed or reused.
-    log.rewriteLock.lock();
+    log.getRewrites().getLock().lock();
     try {
       // A log has no directory if all of its segments were deleted before their first write.
-      if (log.areRewritesCanceled() || !isRunInLog()) {
+      if (log.getRewrites().isCanceled() || !isRunInLog()) {
         return false;
       }
       try {
@@ -75,7 +75,7 @@ public record SegmentRewrite(PartitionLog log, List<Segment> run, long truncatio
         disk.delete(outputPath);
       }
     } finally {
-      log.rewriteLock.unlock();
+      log.getRewrites().getLock().unlock();
     }
   }
 

@@ -76,7 +76,7 @@ final class SegmentRepair {
     if (isStillDamaged() && !(hasSpace() && repairFromAny(copyFinder.apply(log)))) {
       return false;
     }
-    log.setImportingCompaction(false);
+    log.getRewrites().setImportingCompaction(false);
     return true;
   }
 
@@ -85,7 +85,7 @@ final class SegmentRepair {
     List<Candidate> candidates = findCandidates(copies, problems);
     if (!candidates.isEmpty()) {
       // The result depends on what the log has compacted, so no pass may run.
-      if (!log.getRewriteLock().tryLock()) {
+      if (!log.getRewrites().getLock().tryLock()) {
         return false;
       }
       try {
@@ -99,7 +99,7 @@ final class SegmentRepair {
           return true;
         }
       } finally {
-        log.getRewriteLock().unlock();
+        log.getRewrites().getLock().unlock();
       }
     }
     if (!hasLoggedFailure && !isCanceled()) {
@@ -261,7 +261,7 @@ final class SegmentRepair {
               removed.requireUnchangedRanges();
             }
             saveSegment(quarantine, replaced);
-            log.setImportingCompaction(true);
+            log.getRewrites().setImportingCompaction(true);
           };
       if (!createRewrite(replaced).importCompaction(() -> readNextBatch(content, check))) {
         return false;
@@ -309,7 +309,7 @@ final class SegmentRepair {
   private boolean isCanceled() {
     synchronized (log) {
       return isStopping.getAsBoolean()
-          || log.areRewritesCanceled()
+          || log.getRewrites().isCanceled()
           || truncationCount != log.getSegments().getTruncationCount();
     }
   }

@@ -88,9 +88,9 @@ final class LogCleaner {
             : new PolicyConfirmation(logs, cleanupGuard, workers::signalCompactor);
     for (PartitionLog log : logs) {
       if (!log.getPolicy().compacts()
-          || log.isCompactionPaused()
+          || log.getRewrites().isCompactionPaused()
           || !cleanupGuard.allowsCleanup(log)
-          || !log.getRewriteLock().tryLock()) {
+          || !log.getRewrites().getLock().tryLock()) {
         continue;
       }
       try {
@@ -105,7 +105,9 @@ final class LogCleaner {
                         log.getPolicy().deleteRetentionMs(), log.getPolicy().minCompactionLagMs())),
                 config.compactionBufferBytes(),
                 () ->
-                    workers.isStopping() || log.isCompactionPaused() || log.areRewritesCanceled());
+                    workers.isStopping()
+                        || log.getRewrites().isCompactionPaused()
+                        || log.getRewrites().isCanceled());
         if (compactor.compact(confirmation)) {
           checkpointer.markStale();
           compactionCount.incrementAndGet();
@@ -117,7 +119,7 @@ final class LogCleaner {
         LOG.error("Cannot compact {}: {}", log.getDirectory(), e.getMessage());
         uncleanableCount++;
       } finally {
-        log.getRewriteLock().unlock();
+        log.getRewrites().getLock().unlock();
       }
     }
     pendingConfirmation = confirmation.endRound() ? confirmation : null;

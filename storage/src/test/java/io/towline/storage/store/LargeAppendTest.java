@@ -76,7 +76,7 @@ class LargeAppendTest {
   void cachesTheBatchesOfALogThatMovesToAnotherDirectory() throws IOException {
     try (LogStore store = TestLogs.openStore(root, 1)) {
       PartitionLog log = store.create(TestLogs.TOPIC_ID, "events", 0);
-      log.setCompactionPaused(true);
+      log.getRewrites().setCompactionPaused(true);
       appendBatch(log, WriteMode.UNCACHED, 0, 50_000);
       store.commit();
       assertThat(isFirstBatchCached(log)).isTrue();

@@ -111,7 +111,7 @@ public record StockFollowerCopies(
         || !follower.copy.isRunning()) {
       return false;
     }
-    if (getLog().isImportingCompaction()) {
+    if (getLog().getRewrites().isImportingCompaction()) {
       // Each further segment would restart the copy again, and leave another stray.
       throw new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
     }
