@@ -10,3 +10,5 @@
   A wait without a stored mark was not built. It would delay by 30 s each start of a cluster that lacks one such leader.
 - **How narrow it is:** A follower keeps fetching during its controlled shutdown, so it must also lag or be killed.
 - **Test, expected to fail:** `BacklogMarkTest.quorumThatEndsBeforeTheMarkKeepsTheBacklog`
+- **Left to try:** Before it acknowledges its first `acks=1` record of a topic, a leader could report that topic to the controller, which would then mark only those topics' partitions at a shrink to one member.
+  That needs a new signal, delays each first `acks=1` write by a heartbeat, and extends the wait of [R-600](R-600-absent-marked-leader.md) to every such partition. It was not built.

@@ -18,4 +18,10 @@ The stall time is 5 s instead of 100 ms, because a socket accepts bytes in steps
 Clients get no such credit, since many slow readers could otherwise hold their share.
 
 **Limits.** The waiting followers have no queue, so a steady flow of smaller large batches can delay a larger one. Each retry of an uncached batch verifies its checksum again.
-A follower's memory for responses is still not counted.
+
+## The follower's side
+
+With only that pool, a follower of 256 MiB exited with OutOfMemoryError when six leaders each sent it a stored batch of 50 MB over 2 Gbit/s. Three leaders did not end it.
+`LargeResponseGate` now stops reading a response above 12 MiB while others fill a quarter of the heap, and the same follower catches up. Each was run once.
+A single response may exceed that quarter. Its pool is not the sender's, since two brokers could then each hold what the other waits for.
+A paused response delays its leader's other partitions, for up to a request timeout if the admitted response stalls. Smaller responses are still not counted.

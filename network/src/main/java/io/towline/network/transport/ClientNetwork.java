@@ -7,6 +7,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.towline.config.Config;
+import io.towline.config.resource.MemoryPool;
 import io.towline.network.Client;
 import io.towline.network.SecurityProtocol;
 import io.towline.network.sasl.SaslClientConfig;
@@ -52,6 +53,7 @@ public final class ClientNetwork implements AutoCloseable {
         eventLoops,
         new Dialer(blockingExecutor),
         options,
+        new MemoryPool(Long.MAX_VALUE),
         tls,
         sasl,
         Set.of());

@@ -66,6 +66,7 @@ public final class NettyNetwork implements Network {
   private final BiFunction<String, Integer, EventLoopGroup> loopFactory;
   private final EventLoopGroup eventLoops;
   private final Traffic traffic;
+  private final MemoryPool largeResponses;
   private final NetworkCounters counters = new NetworkCounters();
   private final List<EventLoopGroup> groups = new CopyOnWriteArrayList<>();
   private final List<Long> clientThreadIds = new CopyOnWriteArrayList<>();
@@ -108,6 +109,8 @@ public final class NettyNetwork implements Network {
     eventLoops = createEventLoops("network", loopCount);
     eventLoops.forEach(
         loop -> loop.execute(() -> clientThreadIds.add(Thread.currentThread().threadId())));
+    // With one pool for both directions, two brokers could each hold what the other waits for.
+    largeResponses = new MemoryPool(resources.getPool(MemoryOwner.LARGE_BATCHES).getLimitBytes());
     MemoryPool clientPool = resources.getPool(MemoryOwner.CLIENT_TRAFFIC);
     config.find(NetworkSettings.REQUEST_MEMORY_BYTES).ifPresent(clientPool::setLimitBytes);
     traffic =
@@ -203,6 +206,7 @@ public final class NettyNetwork implements Network {
         eventLoops,
         new Dialer(blockingExecutor),
         options,
+        largeResponses,
         tls,
         sasl,
         Set.of());

@@ -265,6 +265,7 @@ final class SenderTest {
             base.eventLoops(),
             new Dialer(base.dialer().blockingExecutor(), resolver),
             base.options(),
+            base.largeResponses(),
             null,
             null,
             Set.of())

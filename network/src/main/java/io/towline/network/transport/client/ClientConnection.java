@@ -65,6 +65,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private final ArrayDeque<Call<?>> sentCalls = new ArrayDeque<>(2);
   private @Nullable Channel channel;
   private @Nullable FrameWriter output;
+  private @Nullable LargeResponseGate gate;
   private Map<ApiKey, VersionRange> peerVersions = Map.of(ApiKey.API_VERSIONS, VersionRange.ALL);
   private boolean isReady;
   private boolean hasBeenReady;
@@ -173,6 +174,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         channel.config().setOption(ChannelOption.SO_LINGER, 0);
       }
       channel.close();
+      requireNonNull(gate).releaseFrame();
     }
     failureListener.accept(failure);
     while (!sentCalls.isEmpty()) {
@@ -236,9 +238,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
           throw new MalformedInputException("a response to no request");
         } else if (frame != null) {
           complete(sentCalls.getFirst(), frame);
-        } else if (isReady && !sentCalls.isEmpty()) {
-          // A retry would transfer the same bytes over the same slow link.
-          sentCalls.getFirst().restartTimeout(lastReadNanos);
+          requireNonNull(gate).releaseFrame();
+        } else {
+          restartTimeout(lastReadNanos);
+          requireNonNull(gate).admitFrame(input.getIncompleteFrameSize());
         }
       }
     } finally {
@@ -284,6 +287,13 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** A retry would transfer the same bytes over the same slow link, or wait for the same memory. */
+  private void restartTimeout(long nowNanos) {
+    if (isReady && !sentCalls.isEmpty()) {
+      sentCalls.getFirst().restartTimeout(nowNanos);
+    }
+  }
+
   private <R extends Response> void complete(Call<R> call, ByteBuffer frame) {
     R response = call.decode(frame);
     sentCalls.removeFirst();
@@ -296,6 +306,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     TlsContext tls = client.tls();
     channel = socket;
     output = new FrameWriter(socket, tls != null);
+    gate =
+        new LargeResponseGate(
+            client.largeResponses(), socket, () -> restartTimeout(System.nanoTime()));
     client
         .options()
         .configure(

@@ -2,6 +2,7 @@ package io.towline.network.transport.client;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.towline.config.resource.MemoryPool;
 import io.towline.network.Client;
 import io.towline.network.ConnectionException;
 import io.towline.network.RequestSender;
@@ -14,13 +15,18 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** What the senders of one client id share. */
+/**
+ * What the senders of one client id share.
+ *
+ * @param largeResponses counts those that all clients of the process are receiving
+ */
 public record NettyClient(
     String clientId,
     AtomicInteger nextCorrelationId,
     EventLoopGroup eventLoops,
     Dialer dialer,
     SocketOptions options,
+    MemoryPool largeResponses,
     @Nullable TlsContext tls,
     @Nullable SaslClientConfig sasl,
     Set<ApiKey> unadvertisedApis)
@@ -37,7 +43,15 @@ public record NettyClient(
   @Override
   public Client withUnadvertisedApis(Set<ApiKey> apis) {
     return new NettyClient(
-        clientId, nextCorrelationId, eventLoops, dialer, options, tls, sasl, Set.copyOf(apis));
+        clientId,
+        nextCorrelationId,
+        eventLoops,
+        dialer,
+        options,
+        largeResponses,
+        tls,
+        sasl,
+        Set.copyOf(apis));
   }
 
   @Override

@@ -1,0 +1,57 @@
+package io.towline.network.transport.client;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.towline.config.resource.MemoryPool;
+import org.junit.jupiter.api.Test;
+
+class LargeResponseGateTest {
+  private static final int MIB = 1 << 20;
+
+  private final MemoryPool pool = new MemoryPool(64 * MIB);
+  private final EmbeddedChannel firstChannel = new EmbeddedChannel();
+  private final EmbeddedChannel secondChannel = new EmbeddedChannel();
+  private int waitCount;
+  private final LargeResponseGate first = new LargeResponseGate(pool, firstChannel, () -> {});
+  private final LargeResponseGate second =
+      new LargeResponseGate(pool, secondChannel, () -> waitCount++);
+
+  @Test
+  void pausesALargeResponseUntilAnotherHasArrived() {
+    first.admitFrame(100 * MIB);
+    first.admitFrame(100 * MIB);
+    assertThat(firstChannel.config().isAutoRead()).as("above the limit, but alone").isTrue();
+    second.admitFrame(LargeResponseGate.MAX_UNCOUNTED_BYTES);
+    assertThat(secondChannel.config().isAutoRead()).isTrue();
+
+    second.admitFrame(20 * MIB);
+    runTimers();
+    assertThat(secondChannel.config().isAutoRead()).isFalse();
+    assertThat(waitCount).isGreaterThan(1);
+
+    first.releaseFrame();
+    runTimers();
+    assertThat(secondChannel.config().isAutoRead()).isTrue();
+    second.releaseFrame();
+    assertThat(pool.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void reservesNothingForAConnectionThatFailedWhilePaused() {
+    first.admitFrame(50 * MIB);
+    second.admitFrame(50 * MIB);
+
+    second.releaseFrame();
+    first.releaseFrame();
+    runTimers();
+
+    assertThat(pool.getUsedBytes()).isZero();
+  }
+
+  private void runTimers() {
+    secondChannel.advanceTimeBy(1, SECONDS);
+    secondChannel.runScheduledPendingTasks();
+  }
+}
