@@ -46,7 +46,7 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 
 ## Known only by reading
 
-T-685 and T-686 have unit or simulator tests, but were never run with a real client.
+T-686 has a unit test, but was never run with Flink.
 These leads come from the source of 0.4.0. They have no test, and were not checked against later changes.
 
 - Readmission after a zone's pause was changed by reading, and has not run on 1,000 real brokers.

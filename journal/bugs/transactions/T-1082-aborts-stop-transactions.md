@@ -9,4 +9,6 @@
 - **Cost:** such a fetch reads its range twice, on a disk thread. It was not measured.
   By reading, the comparison of a stray takes unverified records for committed ones, as in a converted log.
 - **Still a limit:** a compacted log evicts nothing, because each pass would load all ranges again. Its aborts take memory until compaction removes their markers, after `delete.retention.ms`.
-- **Test:** `TransactionStateTest.evictsAbortedTransactionsAndFindsThemInTheLogAgain` and `AbortedTransactionsTest`. The original case has no script, and was not rerun.
+- **Test:** `TransactionStateTest.evictsAbortedTransactionsAndFindsThemInTheLogAgain` and `AbortedTransactionsTest`.
+- **On real processes,** a Java producer ran 1,200 transactions over 1,000 partitions of a broker with 400 MiB, and aborted nine in ten. Before the fix it failed in transaction 990, after about 890,000 aborted ranges.
+  After it, all ran, and a `read_committed` consumer got exactly the 120,000 committed records (one run each). The original case has no script.

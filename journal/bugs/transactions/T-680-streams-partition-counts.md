@@ -12,4 +12,4 @@
 - **Cost:** Towline runs some applications that stock refuses, such as one whose source has grown in front of a plain regrouping. A stock coordinator stops those after a rollback, as it would have at the growth.
   A repartition topic that is deleted alone returns with stock's count. If 0.4.0 had derived another, its changelog is then refused until the topic is created by hand with that count.
 - **Test:** `StreamsTopologyTest` has each rule. `StockPartitionCountsTest` runs stock's derivation beside Towline's on 1,000 random topologies, with no, some and all internal topics and with a grown source,
-  and runs 1,000 more on arbitrary copartitioned counts.
+  and runs 1,000 more on arbitrary copartitioned counts. The four original cases pass (one run each).
