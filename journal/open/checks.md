@@ -42,7 +42,7 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 
 - [Q-643](../bugs/quorum/Q-643-zone-loss-at-scale.md): the duration of a zone's failover, stop and return at 1,008 brokers, and a suspicion at the start of an overload. Both depend on real processors.
 - [R-660](../bugs/replication/R-660-uneven-leaders-after-failover.md): uneven leader traffic after a failover during a rebalance, which later runs did not reproduce.
-- A rebalance right after a burst of writes, beside an empty stock broker, used all of its plans and planned 2.5 to 3 times the least bytes, in 3 of 3 runs. It was not traced.
+- A rebalance right after a burst of writes, beside an empty stock broker, needed 7 or 8 plans, with 2 to 3 times the least bytes, in 3 of 3 runs. It was not traced.
 - [D-661](../bugs/storage/D-661-one-directory-delays-others.md): the threads that timestamp searches, DeleteRecords and DescribeLogDirs share.
 
 ## Known only by reading
