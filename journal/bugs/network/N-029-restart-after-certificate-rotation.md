@@ -1,4 +1,4 @@
-# N-29: no restart after a dynamic certificate rotation
+# N-29: no restart after a dynamic certificate rotation (partly open)
 
 - **Found by:** an independent test of operations.
 - **Symptom:** `listener.name.controller.ssl.keystore.location` was set dynamically, and the certificate in the properties file later expired.
@@ -18,7 +18,8 @@
 - **Second fix,** for a certificate that has not expired but is no longer trusted. Locally that equals a corrected file beside outdated stored settings, so `QuorumTlsProbe` asks the controllers:
   if one refuses the selected stores and none accepts them, the node takes the stored or the file's stores that one accepts. It still chooses once, and never leaves stores that work.
   - **Cost:** one TLS handshake and ApiVersions with each controller at a start, and for each command that takes a node's file. That takes 3 s if none accepts and one is silent.
-  - **Limit:** the probe needs a running controller. Without one the local rule decides, and a node that then cannot join needs another restart.
+  - **Open:** the probe needs a running controller. Without one the local rule decides, and a node that then cannot join needs another restart.
+    Left to try: repeat the probe until the first connection to the quorum. Expected to fail: the third case of the following test.
   - **Test:** the first case of `SecuredClusterTest.reachesTheQuorumWithEitherItsStaticOrItsDynamicKeyStore`.
 - **Third fix,** after an independent test of the rule for authorities: a retired authority that only the file trusts passed for a new one, so the expired certificate stayed. The node now takes the stored key store
   with the file's trust store, if that accepts it. Test: `StartUpStoresTest.replacesAnExpiredCertificateBesideARetiredAuthority`.

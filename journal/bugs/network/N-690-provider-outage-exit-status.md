@@ -8,5 +8,6 @@
 - **Rejected:** to tell an outage from a wrong secret by the HTTP status or the exception's class. A provider that is starting returns 404 or 401, and plug-ins throw Kafka's `ConfigException` for I/O errors.
 - **Same kind:** a dynamic TLS setting whose config provider was down stayed unresolved until the next change. `NetworkReconfigurer` now tries again every 3 s.
 - **Cost:** a node with a wrong client secret or keytab restarts until that is corrected, as on stock.
-- **Limit:** a controller whose inter-broker login fails at its start runs without those credentials, and warns.
-- **Test:** `OAuthEndpointTest.reportsAnOutageAsAProviderFailure`, `ProviderAdapterTest`, `PluginExecutorTest`, `access/provider-outage-exit-status`.
+- **Same kind:** a controller starts without its optional inter-broker login, and never obtained it afterwards. `DeferredLogin` tries again every 5 s.
+- **Limit:** if both listeners have the same protocol, that controller uses its own login until a restart, as before.
+- **Test:** `OAuthEndpointTest.reportsAnOutageAsAProviderFailure`, `ProviderAdapterTest`, `PluginExecutorTest`, `NetworkSecurityTest`, `access/provider-outage-exit-status`.

@@ -8,6 +8,11 @@ import java.util.Map;
 final class FetchQueue {
   private static final int MAX_SIZE = 10_000;
 
+  /**
+   * The quota that the latest response has used. A large batch exceeds the allowance of a second.
+   */
+  volatile double shareSeconds = 1;
+
   /** A closed connection does not leave the queue, so each entry has a deadline. */
   private final Map<QuotaFetcher, Long> deadlinesNanos = new LinkedHashMap<>();
 

@@ -29,6 +29,7 @@ final class QuotaTracker {
 
   private static final long EVICTION_INTERVAL_NANOS = SECONDS.toNanos(1);
   private static final int MAX_REPORTED_ACCOUNTS = 1000;
+  private static final int MIN_REFUSAL_THROTTLE_MS = 100;
 
   private static final long REPORTING_WINDOW_NANOS = MINUTES.toNanos(1);
 
@@ -105,22 +106,22 @@ final class QuotaTracker {
   /**
    * Returns the units that one response may use: none while the account is overdrawn. All of its
    * clients resume at the same time, and the fastest overdraws it again, so one that was refused
-   * gets a second of the rate, up to a debt of two bursts. That debt includes a second for each
-   * fetcher that has waited longer.
+   * gets a second of the rate, up to a debt of two bursts. That debt includes a response for each
+   * fetcher that has waited longer, and only a fetcher without such a predecessor gets a burst.
    */
   int getAllowance(Limit limit, QuotaFetcher fetcher, long nowNanos) {
     QuotaMeter meter = getOrCreateMeter(limit, nowNanos);
     int delayMs = meter.getDelayMs(nowNanos);
+    double spareSeconds = 2 * burstSeconds - delayMs / 1000.0;
+    FetchQueue queue = meter.findFetchQueue();
+    int shareCount = (int) Math.floor(spareSeconds / (queue == null ? 1 : queue.shareSeconds)) + 1;
+    int predecessorCount =
+        queue == null ? 0 : queue.countPredecessors(fetcher, shareCount, nowNanos);
     int allowanceBytes = 0;
-    if (delayMs == 0) {
+    if (delayMs == 0 && predecessorCount == 0) {
       allowanceBytes = (int) Math.ceil(limit.ratePerSecond() * burstSeconds);
-    } else if (fetcher.wasRefused) {
-      int shareCount = (int) Math.floor(2 * burstSeconds - delayMs / 1000.0) + 1;
-      FetchQueue queue = meter.findFetchQueue();
-      if ((queue == null ? 0 : queue.countPredecessors(fetcher, shareCount, nowNanos))
-          < shareCount) {
-        allowanceBytes = (int) Math.ceil(limit.ratePerSecond());
-      }
+    } else if ((delayMs == 0 || fetcher.wasRefused) && predecessorCount < shareCount) {
+      allowanceBytes = (int) Math.ceil(limit.ratePerSecond());
     }
     fetcher.allowanceBytes = allowanceBytes;
     return allowanceBytes;
@@ -130,14 +131,21 @@ final class QuotaTracker {
    * Charges the response to a Fetch, and returns the throttle time in milliseconds. A fetcher joins
    * the queue only at its second refusal, so a client that always reconnects delays nobody.
    */
-  int chargeFetch(Limit limit, QuotaFetcher fetcher, long sizeBytes, long nowNanos) {
-    int throttleMs = charge(limit, (double) sizeBytes, nowNanos);
+  int chargeFetch(Limit limit, QuotaFetcher fetcher, int sizeBytes, long nowNanos) {
+    int throttleMs = charge(limit, sizeBytes, nowNanos);
     int allowanceBytes = fetcher.allowanceBytes;
     if (allowanceBytes < 0) {
       return throttleMs;
     }
     QuotaMeter meter = getOrCreateMeter(limit, nowNanos);
     FetchQueue queue = meter.findFetchQueue();
+    if (allowanceBytes == 0) {
+      // A fetcher can wait for its predecessors while the account has no debt.
+      throttleMs = Math.max(throttleMs, MIN_REFUSAL_THROTTLE_MS);
+    } else if (queue != null && sizeBytes > 0) {
+      queue.shareSeconds =
+          sizeBytes > allowanceBytes ? Math.max(1, sizeBytes / limit.ratePerSecond()) : 1;
+    }
     if (allowanceBytes == 0 && fetcher.wasRefused) {
       long absenceMs = throttleMs + (long) (burstSeconds * 1000);
       meter.getOrCreateFetchQueue().addFetcher(fetcher, nowNanos + MILLISECONDS.toNanos(absenceMs));

@@ -97,14 +97,20 @@ final class QuotaTrackerTest {
 
   // journal/bugs/network/N-026-shared-quota-starvation.md
   @ParameterizedTest
-  @CsvSource({"10, 150000", "40, 150000", "200, 600000"})
-  void servesEachConsumerOfOneQuota(int consumerCount, int durationMs) {
-    long[] fetchedBytes = simulateFetchedBytes(consumerCount, durationMs);
+  @CsvSource({
+    "10, 150000, 0",
+    "40, 150000, 0",
+    "200, 600000, 0",
+    "20, 600000, 1000000",
+    "4, 600000, 4000000"
+  })
+  void servesEachConsumerOfOneQuota(int consumerCount, int durationMs, int batchBytes) {
+    long[] fetchedBytes = simulateFetchedBytes(consumerCount, durationMs, batchBytes);
 
     assertThat(fetchedBytes).doesNotContain(0);
     // The first burst, and a debt of two bursts and one share.
     assertThat(LongStream.of(fetchedBytes).sum())
-        .isBetween(100L * durationMs, 100L * (durationMs + 31_000));
+        .isBetween(100L * durationMs, 100L * (durationMs + 31_000) + batchBytes);
   }
 
   @Test
@@ -130,10 +136,10 @@ final class QuotaTrackerTest {
 
   /**
    * Returns the bytes that each consumer gets in {@code durationMs} of simulated time. Each takes
-   * its whole allowance, and consumer {@code index} resumes {@code index + 1} ms after its
-   * throttle.
+   * its whole allowance or one larger batch, and consumer {@code index} resumes {@code index + 1}
+   * ms after its throttle.
    */
-  private static long[] simulateFetchedBytes(int consumerCount, int durationMs) {
+  private static long[] simulateFetchedBytes(int consumerCount, int durationMs, int batchBytes) {
     var shared = new QuotaTracker(10, /* heapBytes= */ 16 << 20);
     var account = new QuotaTracker.Account(QuotaTracker.Kind.FETCHED_BYTES, "alice", null);
     var limit = new QuotaTracker.Limit(account, 100_000);
@@ -145,10 +151,11 @@ final class QuotaTrackerTest {
         if (resumeTimesMs[index] <= nowMs) {
           long nowNanos = MILLISECONDS.toNanos(nowMs);
           int allowanceBytes = shared.getAllowance(limit, fetchers.get(index), nowNanos);
-          fetchedBytes[index] += allowanceBytes;
+          int sizeBytes = allowanceBytes == 0 ? 0 : Math.max(allowanceBytes, batchBytes);
+          fetchedBytes[index] += sizeBytes;
           resumeTimesMs[index] =
               nowMs
-                  + shared.chargeFetch(limit, fetchers.get(index), allowanceBytes, nowNanos)
+                  + shared.chargeFetch(limit, fetchers.get(index), sizeBytes, nowNanos)
                   + index
                   + 1;
         }

@@ -7,6 +7,7 @@ import io.towline.config.Config;
 import io.towline.config.ConfigException;
 import io.towline.config.NodeSettings.Role;
 import io.towline.config.PluginRuntime;
+import io.towline.config.ProviderException;
 import io.towline.config.Setting;
 import io.towline.network.Endpoint;
 import io.towline.network.Listeners;
@@ -14,6 +15,7 @@ import io.towline.network.NetworkSettings;
 import io.towline.network.PrincipalBuilder;
 import io.towline.network.SecurityProtocol;
 import io.towline.network.sasl.CredentialStore;
+import io.towline.network.sasl.DeferredLogin;
 import io.towline.network.sasl.SaslClientConfig;
 import io.towline.network.sasl.SaslMechanism;
 import io.towline.network.sasl.SaslPlugins;
@@ -37,6 +39,7 @@ import org.slf4j.LoggerFactory;
 /** The key stores and logins of all listeners, inbound and outbound, loaded at start-up. */
 final class NetworkSecurity {
   private static final Logger LOG = LoggerFactory.getLogger(NetworkSecurity.class);
+  private static final int LOGIN_RETRY_INTERVAL_MS = 5000;
 
   private final Listeners listeners;
   private final Map<String, TlsContext> tlsContexts = new HashMap<>();
@@ -86,8 +89,28 @@ final class NetworkSecurity {
       } catch (ConfigException e) {
         // A stock controller ignores these keys, so its file may have only some of them.
         LOG.warn("Log comparisons cannot use the inter-broker credentials: {}", e.getMessage());
+        // A provider can refuse these credentials permanently, so they must not replace usable
+        // ones.
+        if (e instanceof ProviderException
+            && findCredentialRole(listeners.getOutboundProtocol(Role.BROKER)) == null) {
+          deferBrokerLogin(e);
+        }
       }
     }
+  }
+
+  private void deferBrokerLogin(ConfigException failure) {
+    SaslMechanism mechanism = config.get(SaslSettings.INTER_BROKER_MECHANISM);
+    String name = listeners.getOutboundName(Role.BROKER);
+    logins.put(
+        Role.BROKER,
+        new SaslClientConfig(
+            mechanism,
+            new DeferredLogin(
+                () -> SaslClientConfig.forListener(config, name, mechanism).login(),
+                failure,
+                LOGIN_RETRY_INTERVAL_MS)));
+    outboundRoles.add(Role.BROKER);
   }
 
   ListenerSecurity getInbound(String listenerName) {

@@ -106,10 +106,10 @@ final class SecuredClusterTest {
     }
   }
 
-  @ParameterizedTest(name = "isDynamicStoreTrusted={0}")
-  @CsvSource({"true", "false"})
-  void reachesTheQuorumWithEitherItsStaticOrItsDynamicKeyStore(boolean isDynamicStoreTrusted)
-      throws Exception {
+  @ParameterizedTest(name = "isDynamicStoreTrusted={0}, isControllerRunning={1}")
+  @CsvSource({"true, true", "false, true", "true, false"})
+  void reachesTheQuorumWithEitherItsStaticOrItsDynamicKeyStore(
+      boolean isDynamicStoreTrusted, boolean isControllerRunning) throws Exception {
     try (Cluster cluster =
         new ClusterBuilder(directory)
             .addControllers(1, Distribution.TOWLINE)
@@ -141,6 +141,18 @@ final class SecuredClusterTest {
               new ConfigResource(ConfigResource.Type.BROKER, Integer.toString(broker.getId()));
           AdminOperations.setConfig(admin, resource, key, null);
         }
+      }
+      if (!isControllerRunning) {
+        Node controller = cluster.getControllers().getFirst();
+        controller.terminate();
+        broker.setProperty("initial.broker.registration.timeout.ms", "8000");
+        broker.start();
+        cluster.waitForLogText(broker, "Starting node");
+        controller.start();
+        // Expected to fail: journal/bugs/network/N-029-restart-after-certificate-rotation.md
+        assertThat(broker.waitForExit()).contains("Cannot register broker");
+        cluster.waitForLogText(controller, "Status page at");
+        broker.setProperty("initial.broker.registration.timeout.ms", "60000");
       }
       broker.start();
 
