@@ -4,7 +4,6 @@ import static io.towline.controller.balance.BalancedCluster.MIB;
 import static io.towline.controller.balance.BalancedCluster.MINUTE_MS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.metadata.Broker;
 import io.towline.metadata.ConfigResource;
@@ -255,7 +254,7 @@ class BalanceCommandTest {
         .isEqualTo(MIB);
   }
 
-  // Expected to fail: journal/bugs/other/U-700-status-page.md
+  // journal/bugs/other/U-700-status-page.md
   @Test
   void ranksAStoppedPartitionBelowAnActiveOne() {
     cluster.byteRates = entry -> entry.index() == 5 ? 10 * MIB : entry.index() == 4 ? MIB : 0;
@@ -265,11 +264,8 @@ class BalanceCommandTest {
 
     cluster.byteRates = entry -> entry.index() == 4 ? MIB : 0;
     cluster.runFor(MINUTE_MS);
-    int busiestIndex = findBusiestPartitionIndex();
 
-    assertThatThrownBy(() -> assertThat(busiestIndex).isEqualTo(4))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("but was: 5");
+    assertThat(findBusiestPartitionIndex()).isEqualTo(4);
   }
 
   private int findBusiestPartitionIndex() {

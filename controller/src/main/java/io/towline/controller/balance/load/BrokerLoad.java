@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
  * @param sizesBytes each replica's size
  * @param volumeIndexes each replica's index in {@code volumes}, or {@link #UNKNOWN}
  * @param byteRates each replica's smoothed growth in bytes per second, or {@link #UNKNOWN}
+ * @param latestByteRates as {@code byteRates}, but since the previous sample if that is known
  * @param observedSeconds the time that each rate covers, or {@link #UNKNOWN} outside the ISR
  */
 public record BrokerLoad(
@@ -22,6 +23,7 @@ public record BrokerLoad(
     long[] sizesBytes,
     short[] volumeIndexes,
     float[] byteRates,
+    float[] latestByteRates,
     float[] observedSeconds) {
   public static final int UNKNOWN = -1;
 
@@ -87,12 +89,14 @@ public record BrokerLoad(
             new long[indexes.length],
             new short[indexes.length],
             new float[indexes.length],
+            new float[indexes.length],
             new float[indexes.length]);
     for (int position = 0; position < indexes.length; position++) {
       removed.keys[position] = keys[indexes[position]];
       removed.sizesBytes[position] = sizesBytes[indexes[position]];
       removed.volumeIndexes[position] = volumeIndexes[indexes[position]];
       removed.byteRates[position] = byteRates[indexes[position]];
+      removed.latestByteRates[position] = latestByteRates[indexes[position]];
       removed.observedSeconds[position] = observedSeconds[indexes[position]];
     }
     return removed;

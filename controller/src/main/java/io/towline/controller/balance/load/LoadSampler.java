@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a DescribeLogDirs response into a {@link BrokerLoad}. A replica's write rate is its growth
@@ -78,11 +79,14 @@ final class LoadSampler {
     long[] sizesBytes = replicas.stream().mapToLong(Replica::sizeBytes).toArray();
     short[] volumeIndexes = new short[keys.length];
     float[] rates = new float[keys.length];
+    float[] latestRates = new float[keys.length];
+    BrokerLoad previous = history.loads().get(brokerId);
     float[] observedSeconds = new float[keys.length];
     for (int index = 0; index < keys.length; index++) {
       Rate rate = computeRate(replicas.get(index), brokerId, timeMs, history);
       volumeIndexes[index] = (short) replicas.get(index).volumeIndex();
       rates[index] = rate.bytesPerSecond();
+      latestRates[index] = computeLatestRate(replicas.get(index), previous, timeMs, rate);
       observedSeconds[index] = rate.observedSeconds();
     }
     return new BrokerLoad(
@@ -93,7 +97,23 @@ final class LoadSampler {
         sizesBytes,
         volumeIndexes,
         rates,
+        latestRates,
         observedSeconds);
+  }
+
+  /** Returns the {@code smoothed} rate unless the interval since {@code previous} shows one. */
+  private static float computeLatestRate(
+      Replica replica, @Nullable BrokerLoad previous, long timeMs, Rate smoothed) {
+    if (previous == null
+        || smoothed.observedSeconds() < 0
+        || findRate(previous, replica.key()).observedSeconds() < 0) {
+      return smoothed.bytesPerSecond();
+    }
+    return new Rate(smoothed.bytesPerSecond(), 0)
+        .addInterval(
+            replica.sizeBytes() - previous.getSizeBytes(replica.key()),
+            (timeMs - previous.timeMs()) / 1000f)
+        .bytesPerSecond();
   }
 
   private static Rate computeRate(Replica replica, int brokerId, long timeMs, History history) {

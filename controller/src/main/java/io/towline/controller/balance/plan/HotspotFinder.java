@@ -1,5 +1,6 @@
 package io.towline.controller.balance.plan;
 
+import io.towline.controller.balance.load.BrokerLoad;
 import io.towline.metadata.Topic;
 import io.towline.protocol.extension.balance.Hotspots;
 import java.util.Arrays;
@@ -12,7 +13,7 @@ public final class HotspotFinder {
   private HotspotFinder() {}
 
   public static Hotspots findHotspots(PlanInput input) {
-    var table = new PartitionTable(input);
+    var table = new PartitionTable(input, BrokerLoad::latestByteRates);
     Map<String, Hotspots.Topic> topics = new LinkedHashMap<>();
     long[] keys = new long[table.getCount()];
     for (int number = 0; number < table.getCount(); number++) {

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * Numbers an image's partitions by descending size, so that the planner's passes read memory
@@ -34,6 +35,10 @@ final class PartitionTable {
   private final int[] topicIndexes;
 
   PartitionTable(PlanInput input) {
+    this(input, BrokerLoad::byteRates);
+  }
+
+  PartitionTable(PlanInput input, Function<BrokerLoad, float[]> rateSelector) {
     int count = input.image().partitionCount();
     firstPositions = new int[input.image().topicCount() + 1];
     var topicIndexesBySlot = new Int2IntOpenHashMap(input.image().topicCount());
@@ -45,7 +50,8 @@ final class PartitionTable {
     }
     long[] sizesAndRates = new long[2 * count];
     for (BrokerLoad load : input.loads().values()) {
-      mergeSample(load, topicIndexesBySlot, firstPositions, sizesAndRates);
+      mergeSample(
+          load, rateSelector.apply(load), topicIndexesBySlot, firstPositions, sizesAndRates);
     }
     long[] keys = new long[count];
     Arrays.setAll(keys, position -> createSortKey(sizesAndRates[2 * position], position));
@@ -102,7 +108,11 @@ final class PartitionTable {
    * rate of the one that has been observed longest.
    */
   private static void mergeSample(
-      BrokerLoad load, Int2IntOpenHashMap topicIndexesBySlot, int[] firstPositions, long[] values) {
+      BrokerLoad load,
+      float[] rates,
+      Int2IntOpenHashMap topicIndexesBySlot,
+      int[] firstPositions,
+      long[] values) {
     long[] keys = load.keys();
     for (int index = 0; index < keys.length; index++) {
       int topicIndex = topicIndexesBySlot.get(BrokerLoad.getTopicSlot(keys[index]));
@@ -114,7 +124,7 @@ final class PartitionTable {
         values[2 * position] = Math.max(values[2 * position], load.sizesBytes()[index]);
         long observedRate =
             (long) load.observedSeconds()[index] << RATE_BIT_COUNT
-                | Math.clamp((long) load.byteRates()[index], 0, RATE_MASK);
+                | Math.clamp((long) rates[index], 0, RATE_MASK);
         values[2 * position + 1] = Math.max(values[2 * position + 1], observedRate);
       }
     }

@@ -261,6 +261,7 @@ final class ModelCluster {
         sizesBytes,
         new short[rates.length],
         rates,
+        rates,
         new float[rates.length]);
   }
 
