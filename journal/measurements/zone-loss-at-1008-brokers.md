@@ -103,4 +103,4 @@ In the first run's loss, the controller thread's samples were mostly lookups and
 **The 25 s of release 0.4.0 did not recur.** Its controllers had 4 cores. Its second change of controller probably was [Q-800](../bugs/quorum/Q-800-load-causes-slow-link-handover.md), which caused all three changes of the second run.
 The third run has that fix and no change, but the first had none without it.
 
-Not run at this size: a network partition, and consumers, groups or transactions during a failure.
+A [later run](zone-partition-at-1008-brokers.md) had a network partition, groups and transactions.
