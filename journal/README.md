@@ -237,6 +237,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Independent test of the speed changes under faults](checks/speed-changes.md)
 - [Promise check after the scale changes](checks/promise-check-after-scale-changes.md)
 - [Independent test of operations, older clients and connectors](checks/operations-and-connectors.md)
+- [Independent test of the balancer, snapshot and status page fixes](checks/balancer-and-status-page-fixes.md)
 - [Independent test of the large-batch and deadline fixes](checks/large-batch-and-deadline-fixes.md)
 - [Independent test of the fixes for providers, files, certificates and quotas](checks/provider-and-file-fixes.md)
 - [Independent test of the data path](checks/storage-0.4.0.md)
