@@ -66,6 +66,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private @Nullable Channel channel;
   private @Nullable FrameWriter output;
   private @Nullable LargeResponseGate gate;
+  private @Nullable KeepAliveProbes probes;
   private Map<ApiKey, VersionRange> peerVersions = Map.of(ApiKey.API_VERSIONS, VersionRange.ALL);
   private boolean isReady;
   private boolean hasBeenReady;
@@ -297,6 +298,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private <R extends Response> void complete(Call<R> call, ByteBuffer frame) {
     R response = call.decode(frame);
     sentCalls.removeFirst();
+    requireNonNull(probes).endWait(lastReadNanos);
+    if (!sentCalls.isEmpty()) {
+      probes.startWait();
+    }
     call.getFuture().complete(response);
   }
 
@@ -305,6 +310,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     socket.config().setAllowHalfClosure(true);
     TlsContext tls = client.tls();
     channel = socket;
+    probes = new KeepAliveProbes(socket);
     output = new FrameWriter(socket, tls != null);
     gate =
         new LargeResponseGate(
@@ -390,6 +396,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       return;
     }
 
+    requireNonNull(probes).startWait();
     if (!isBatching) {
       requireNonNull(channel).flush();
     }
