@@ -96,7 +96,9 @@ final class ResponseApplier {
         partition.failedOffset = position.fetchOffset();
         partition.backoff.reset();
       }
-      recordFailure(partition, reason);
+      recordFailure(
+          partition,
+          lookups == null ? reason : lookups.findProblem(partition.replica).orElse(reason));
       return;
     }
     partition.backoff.reset();

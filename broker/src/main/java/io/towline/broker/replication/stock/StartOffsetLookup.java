@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 
 /**
  * Asks a stock leader for its start offsets and producers, which it omits from OFFSET_OUT_OF_RANGE.
@@ -39,6 +40,7 @@ final class StartOffsetLookup {
   private record Query(PartitionId id, int leaderEpoch, Callback callback) {}
 
   private final Map<Key, Query> queries = new LinkedHashMap<>();
+  private final Map<Key, String> problems = new HashMap<>();
   private Map<Key, Long> startOffsets = Map.of();
   private Map<Key, List<DescribeProducersResponse.Producer>> producers = Map.of();
 
@@ -48,6 +50,11 @@ final class StartOffsetLookup {
 
   boolean isEmpty() {
     return queries.isEmpty();
+  }
+
+  /** Returns why the partition's ListOffsets has failed, from the call of its callback on. */
+  Optional<String> findProblem(String topic, int index) {
+    return Optional.ofNullable(problems.get(new Key(topic, index)));
   }
 
   /**
@@ -73,8 +80,10 @@ final class StartOffsetLookup {
                   VERSIONS,
                   timeoutMs);
             }),
-        (response, _) -> {
+        (response, failure) -> {
           if (response == null) {
+            String problem = "the lookup of its start offset failed: " + failure;
+            queries.keySet().forEach(key -> problems.putIfAbsent(key, problem));
             // The follower repeats the lookup, since it would never get the description otherwise.
             queries.values().forEach(query -> query.callback.accept(-1, List.of()));
             completion.run();
@@ -154,15 +163,25 @@ final class StartOffsetLookup {
     return producers;
   }
 
-  private static Map<Key, Long> readOffsets(ListOffsetsResponse response) {
+  private Map<Key, Long> readOffsets(ListOffsetsResponse response) {
     var offsets = new HashMap<Key, Long>();
     for (ListOffsetsResponse.Topic topic : response.topics()) {
       for (ListOffsetsResponse.Partition partition : topic.partitions()) {
+        var key = new Key(topic.name(), partition.partitionIndex());
         if (partition.errorCode() == ErrorCode.NONE.code()) {
-          offsets.put(new Key(topic.name(), partition.partitionIndex()), partition.offset());
+          offsets.put(key, partition.offset());
+        } else {
+          problems.putIfAbsent(key, describeError(ErrorCode.forCode(partition.errorCode())));
         }
       }
     }
     return offsets;
+  }
+
+  private static String describeError(ErrorCode error) {
+    String problem = "ListOffsets for its start offset returned " + error;
+    return error == ErrorCode.TOPIC_AUTHORIZATION_FAILED
+        ? problem + ". Grant the brokers' principal Describe on the topic"
+        : problem;
   }
 }

@@ -11,6 +11,7 @@ import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.fetch.FetchResponseBuilder;
 import io.towline.protocol.record.RecordBatch;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -82,6 +83,11 @@ public final class StockLookups {
             failureHandler.accept("it did not report where an epoch starts");
           }
         });
+  }
+
+  /** Returns why the result for {@code replica} lacks the leader's start offset. */
+  public Optional<String> findProblem(PartitionReplica replica) {
+    return startOffsets.findProblem(replica.getTopic(), replica.getId().index());
   }
 
   public boolean isEmpty() {

@@ -28,6 +28,7 @@ import io.towline.protocol.record.RecordBatchBuilder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +50,8 @@ class StartOffsetLookupTest {
   private boolean losesScanResponse;
   private ErrorCode scanError = ErrorCode.NONE;
   private boolean failsDescription;
+  private ErrorCode offsetError = ErrorCode.NONE;
+  private Optional<String> problem = Optional.empty();
   private long startOffset;
   private List<Producer> producers = List.of();
 
@@ -58,6 +61,16 @@ class StartOffsetLookupTest {
 
     assertThat(startOffset).isEqualTo(START_OFFSET);
     assertThat(producers).containsExactlyInAnyOrder(createProducer(1, 4), createProducer(2, 9));
+    assertThat(problem).isEmpty();
+  }
+
+  @Test
+  void reportsADeniedLookupWithTheMissingPermission() {
+    offsetError = ErrorCode.TOPIC_AUTHORIZATION_FAILED;
+    runLookup();
+
+    assertThat(startOffset).isEqualTo(-1);
+    assertThat(problem.orElseThrow()).contains("TOPIC_AUTHORIZATION_FAILED", "Describe");
   }
 
   @Test
@@ -106,6 +119,7 @@ class StartOffsetLookupTest {
         (offset, described) -> {
           startOffset = offset;
           producers = described;
+          problem = lookup.findProblem(TOPIC, ID.index());
         });
     var completion = new CompletableFuture<Boolean>();
     lookup.sendRequest(
@@ -148,6 +162,7 @@ class StartOffsetLookupTest {
       long timestamp = request.topics().getFirst().partitions().getFirst().timestamp();
       var result =
           new ListOffsetsResponseBuilder.Partition()
+              .setErrorCode(offsetError.code())
               .setOffset(timestamp == ListOffsetsRequest.EARLIEST ? START_OFFSET : endOffset)
               .build();
       return new ListOffsetsResponse(
