@@ -203,10 +203,7 @@ public final class BrokerCore {
   public void registerApis(ApiRegistry registry) {
     var recorder = new ExemptionRecorder(registry, getBroker());
     new DataPlaneApis(
-            plane,
-            environment.directories(),
-            environment.dataPlane().clientDiskExecutor(),
-            environment.metadataRelay())
+            plane, environment.dataPlane().clientDiskExecutor(), environment.metadataRelay())
         .registerApis(recorder);
     var lookup = new CoordinatorLookup(coordinatorTopics, plane);
     recorder.register(FindCoordinatorRequest.class, lookup::handle);

@@ -2,6 +2,7 @@ package io.towline.broker.fetch;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.towline.broker.partition.DiskExecutor;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
 import io.towline.broker.partition.RemoteLogs;
@@ -26,6 +27,7 @@ import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.TimestampedOffset;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +38,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,19 +53,16 @@ public final class OffsetLookups {
   private static final TimestampedOffset NOT_FOUND = new TimestampedOffset(-1, -1, -1);
 
   private final Replicas replicas;
+  private final DiskExecutor diskExecutor;
 
-  public OffsetLookups(Replicas replicas) {
+  public OffsetLookups(Replicas replicas, DiskExecutor diskExecutor) {
+    this.diskExecutor = diskExecutor;
     this.replicas = replicas;
   }
 
-  /** Whether {@link #listOffsets} may read from the disk to answer {@code request}. */
-  public static boolean needsDisk(ListOffsetsRequest request) {
-    return request.topics().stream()
-        .flatMap(topic -> topic.partitions().stream())
-        .anyMatch(lookup -> RemoteLookup.isSearch(lookup.timestamp()));
-  }
-
-  /** Searches the logs and calls {@code responder} on {@code executor}. */
+  /**
+   * Searches each log on its directory's threads, and calls {@code responder} on {@code executor}.
+   */
   public void listOffsets(
       ListOffsetsRequest request,
       short version,
@@ -89,8 +89,8 @@ public final class OffsetLookups {
                     requested,
                     executor,
                     confirmed ->
-                        responder.accept(
-                            readOffsets(request, version, caller, confirmed, remote))));
+                        readOffsets(
+                            request, version, caller, confirmed, remote, executor, responder)));
   }
 
   private Map<PartitionReplica, CompletableFuture<RemoteLookup>> startRemoteLookups(
@@ -138,12 +138,14 @@ public final class OffsetLookups {
             confirmed -> responder.accept(readEpochEnds(request, caller, isBroker, confirmed)));
   }
 
-  private ListOffsetsResponse readOffsets(
+  private void readOffsets(
       ListOffsetsRequest request,
       short version,
       Caller caller,
       ConfirmedLeaders confirmed,
-      Map<PartitionReplica, CompletableFuture<RemoteLookup>> remoteLookups) {
+      Map<PartitionReplica, CompletableFuture<RemoteLookup>> remoteLookups,
+      Executor executor,
+      Consumer<ListOffsetsResponse> responder) {
     Map<List<Object>, Long> lookupCounts =
         request.topics().stream()
             .flatMap(topic ->
@@ -151,72 +153,103 @@ public final class OffsetLookups {
                     .map(lookup -> List.<Object>of(topic.name(), lookup.partitionIndex())))
             .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
     var topics = new ArrayList<ListOffsetsResponse.Topic>();
+    var searches = new DirectoryTasks();
     for (ListOffsetsRequest.Topic topic : request.topics()) {
-      var results = new ArrayList<ListOffsetsResponse.Partition>();
-      for (ListOffsetsRequest.Partition lookup : topic.partitions()) {
-        ErrorCode error = ErrorCode.NONE;
-        TimestampedOffset found = NOT_FOUND;
-        try {
-          checkTimestamp(lookup.timestamp(), version);
-          PartitionReplica replica =
-              replicas.require(
-                  caller, AclOperation.DESCRIBE, topic.name(), lookup.partitionIndex());
-          if (lookupCounts.getOrDefault(List.of(topic.name(), lookup.partitionIndex()), 0L) > 1) {
-            throw new ApiException(ErrorCode.INVALID_REQUEST);
-          }
-          if (request.replicaId() == FetchRequest.ANY_REPLICA_READER_ID
-              && lookup.timestamp() == ListOffsetsRequest.EARLIEST_LOCAL) {
-            // As on stock, this describes one replica, in any role.
-            results.add(
-                new ListOffsetsResponse.Partition(
-                    lookup.partitionIndex(),
-                    error.code(),
-                    -1,
-                    replica.getLog().getStartOffset(),
-                    -1));
-            continue;
-          }
-          LeaderView leader = replica.getLeaderView(lookup.currentLeaderEpoch());
-          if (needsConfirmation(request, lookup, caller)) {
-            confirmed.requireLeader(replica, leader.leaderEpoch());
-          }
-          CompletableFuture<RemoteLookup> remote =
-              remoteLookups.getOrDefault(replica, completedFuture(RemoteLookup.NONE));
-          if (remote.isCompletedExceptionally()) {
-            throw new IOException(remote.exceptionNow());
-          }
-          if (remote.join().endOffset() < 0
-              && replica.getPolicy().tiered().isEnabled()
-              && lookup.timestamp() <= ListOffsetsRequest.LATEST_TIERED) {
-            // This replica did not lead when the request arrived.
-            throw new ApiException(ErrorCode.KAFKA_STORAGE_ERROR);
-          }
-          TimestampedOffset candidate =
-              findOffset(leader, lookup.timestamp(), version, request, remote.join());
-          replica.getReads().confirmRead(leader.log(), leader.leaderEpoch());
-          found = candidate;
-
-        } catch (ApiException e) {
-          error = e.error();
-        } catch (IOException e) {
-          LOG.error(
-              "Cannot search {}-{} by timestamp: {}",
-              topic.name(),
-              lookup.partitionIndex(),
-              e.toString());
-          error = ErrorCode.KAFKA_STORAGE_ERROR;
+      var results = new ListOffsetsResponse.Partition[topic.partitions().size()];
+      for (int index = 0; index < results.length; index++) {
+        int resultIndex = index;
+        ListOffsetsRequest.Partition lookup = topic.partitions().get(index);
+        boolean isDuplicate =
+            lookupCounts.getOrDefault(List.of(topic.name(), lookup.partitionIndex()), 0L) > 1;
+        Runnable read =
+            () ->
+                results[resultIndex] =
+                    readOffset(
+                        request,
+                        version,
+                        caller,
+                        confirmed,
+                        remoteLookups,
+                        topic.name(),
+                        lookup,
+                        isDuplicate);
+        PartitionReplica searched =
+            RemoteLookup.isSearch(lookup.timestamp())
+                ? findReplica(topic.name(), lookup.partitionIndex())
+                : null;
+        if (searched != null) {
+          searches.addTask(searched.getStore(), read);
+        } else {
+          read.run();
         }
-        results.add(
-            new ListOffsetsResponse.Partition(
-                lookup.partitionIndex(),
-                error.code(),
-                found.timestamp(),
-                found.offset(),
-                found.leaderEpoch()));
       }
-      topics.add(new ListOffsetsResponse.Topic(topic.name(), results));
+      topics.add(new ListOffsetsResponse.Topic(topic.name(), Arrays.asList(results)));
     }
-    return new ListOffsetsResponse(0, topics);
+    searches.runTasks(
+        diskExecutor, executor, () -> responder.accept(new ListOffsetsResponse(0, topics)));
+  }
+
+  private @Nullable PartitionReplica findReplica(String topicName, int index) {
+    Topic topic = replicas.findTopic(topicName, Uuid.ZERO);
+    return topic == null ? null : replicas.find(new PartitionId(topic.id(), index));
+  }
+
+  private ListOffsetsResponse.Partition readOffset(
+      ListOffsetsRequest request,
+      short version,
+      Caller caller,
+      ConfirmedLeaders confirmed,
+      Map<PartitionReplica, CompletableFuture<RemoteLookup>> remoteLookups,
+      String topic,
+      ListOffsetsRequest.Partition lookup,
+      boolean isDuplicate) {
+    ErrorCode error = ErrorCode.NONE;
+    TimestampedOffset found = NOT_FOUND;
+    try {
+      checkTimestamp(lookup.timestamp(), version);
+      PartitionReplica replica =
+          replicas.require(caller, AclOperation.DESCRIBE, topic, lookup.partitionIndex());
+      if (isDuplicate) {
+        throw new ApiException(ErrorCode.INVALID_REQUEST);
+      }
+      if (request.replicaId() == FetchRequest.ANY_REPLICA_READER_ID
+          && lookup.timestamp() == ListOffsetsRequest.EARLIEST_LOCAL) {
+        // As on stock, this describes one replica, in any role.
+        return new ListOffsetsResponse.Partition(
+            lookup.partitionIndex(), error.code(), -1, replica.getLog().getStartOffset(), -1);
+      }
+      LeaderView leader = replica.getLeaderView(lookup.currentLeaderEpoch());
+      if (needsConfirmation(request, lookup, caller)) {
+        confirmed.requireLeader(replica, leader.leaderEpoch());
+      }
+      CompletableFuture<RemoteLookup> remote =
+          remoteLookups.getOrDefault(replica, completedFuture(RemoteLookup.NONE));
+      if (remote.isCompletedExceptionally()) {
+        throw new IOException(remote.exceptionNow());
+      }
+      if (remote.join().endOffset() < 0
+          && replica.getPolicy().tiered().isEnabled()
+          && lookup.timestamp() <= ListOffsetsRequest.LATEST_TIERED) {
+        // This replica did not lead when the request arrived.
+        throw new ApiException(ErrorCode.KAFKA_STORAGE_ERROR);
+      }
+      TimestampedOffset candidate =
+          findOffset(leader, lookup.timestamp(), version, request, remote.join());
+      replica.getReads().confirmRead(leader.log(), leader.leaderEpoch());
+      found = candidate;
+    } catch (ApiException e) {
+      error = e.error();
+    } catch (IOException e) {
+      LOG.error(
+          "Cannot search {}-{} by timestamp: {}", topic, lookup.partitionIndex(), e.toString());
+      error = ErrorCode.KAFKA_STORAGE_ERROR;
+    }
+    return new ListOffsetsResponse.Partition(
+        lookup.partitionIndex(),
+        error.code(),
+        found.timestamp(),
+        found.offset(),
+        found.leaderEpoch());
   }
 
   private OffsetForLeaderEpochResponse readEpochEnds(

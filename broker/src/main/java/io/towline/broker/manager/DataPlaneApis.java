@@ -1,22 +1,18 @@
 package io.towline.broker.manager;
 
-import static java.util.Objects.requireNonNull;
-
 import io.netty.util.AttributeKey;
-import io.towline.broker.directory.DataDirectory;
-import io.towline.broker.directory.LogDirectories;
 import io.towline.broker.directory.LogDirsHandler;
 import io.towline.broker.fetch.ConsumerConfirmations;
 import io.towline.broker.fetch.FetchHandler;
 import io.towline.broker.fetch.FetchOrigin;
 import io.towline.broker.fetch.OffsetLookups;
+import io.towline.broker.partition.DiskExecutor;
 import io.towline.network.ApiRegistry;
 import io.towline.network.Exchange;
 import io.towline.node.relay.MetadataRelay;
 import io.towline.protocol.extension.FetchKind;
 import io.towline.protocol.message.data.AlterReplicaLogDirsRequest;
 import io.towline.protocol.message.data.DeleteRecordsRequest;
-import io.towline.protocol.message.data.DeleteRecordsResponse;
 import io.towline.protocol.message.data.DescribeLogDirsRequest;
 import io.towline.protocol.message.data.DescribeProducersRequest;
 import io.towline.protocol.message.data.ListOffsetsRequest;
@@ -25,35 +21,25 @@ import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.message.transaction.WriteTxnMarkersRequest;
-import java.io.IOException;
-import java.util.concurrent.Executor;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Connects the requests for a broker's partitions to its {@link DataPlane}. */
 public final class DataPlaneApis {
   private static final AttributeKey<ConsumerConfirmations> CONFIRMATIONS =
       AttributeKey.valueOf(DataPlaneApis.class, "confirmations");
-  private static final Logger LOG = LoggerFactory.getLogger(DataPlaneApis.class);
 
   private final DataPlane plane;
-  private final LogDirectories directories;
-  private final Executor clientDiskExecutor;
+  private final DiskExecutor clientDiskExecutor;
   private final MetadataRelay metadataRelay;
 
   public DataPlaneApis(
-      DataPlane plane,
-      LogDirectories directories,
-      Executor clientDiskExecutor,
-      MetadataRelay metadataRelay) {
+      DataPlane plane, DiskExecutor clientDiskExecutor, MetadataRelay metadataRelay) {
     this.metadataRelay = metadataRelay;
     this.plane = plane;
-    this.directories = directories;
     this.clientDiskExecutor = clientDiskExecutor;
   }
 
   public void registerApis(ApiRegistry registry) {
-    var lookups = new OffsetLookups(plane.getReplicas());
+    var lookups = new OffsetLookups(plane.getReplicas(), clientDiskExecutor);
     var admin = new ReplicaAdmin(plane.getReplicas());
     LogDirsHandler logDirs = plane.createLogDirsHandler();
     registry.register(ProduceRequest.class, new ProduceEndpoint(plane.getProduceHandler())::handle);
@@ -64,18 +50,13 @@ public final class DataPlaneApis {
 
     registry.register(
         ListOffsetsRequest.class,
-        exchange -> {
-          Executor executor =
-              OffsetLookups.needsDisk(exchange.request())
-                  ? clientDiskExecutor
-                  : exchange.scheduler();
-          lookups.listOffsets(
-              exchange.request(),
-              exchange.version(),
-              exchange.caller(),
-              executor,
-              exchange::sendResponse);
-        });
+        exchange ->
+            lookups.listOffsets(
+                exchange.request(),
+                exchange.version(),
+                exchange.caller(),
+                exchange.scheduler(),
+                exchange::sendResponse));
     registry.register(
         OffsetForLeaderEpochRequest.class,
         exchange ->
@@ -92,8 +73,7 @@ public final class DataPlaneApis {
                 exchange.request(),
                 exchange.caller(),
                 exchange.scheduler(),
-                response ->
-                    clientDiskExecutor.execute(() -> respondOnceDurable(exchange, response))));
+                exchange::sendResponse));
     registry.register(
         DescribeLogDirsRequest.class,
         exchange ->
@@ -136,20 +116,5 @@ public final class DataPlaneApis {
               () -> handler.interruptPoll(exchange.request(), exchange.caller()));
     }
     handler.handle(exchange.request(), fetcher);
-  }
-
-  /** Keeps a crash from bringing back records whose deletion was acknowledged. */
-  private void respondOnceDurable(
-      Exchange<DeleteRecordsRequest, DeleteRecordsResponse> exchange,
-      DeleteRecordsResponse response) {
-    try {
-      for (DataDirectory directory : directories.getOnline()) {
-        requireNonNull(directory.store()).commit();
-      }
-      exchange.sendResponse(response);
-    } catch (IOException e) {
-      LOG.warn("Cannot confirm a DeleteRecords request: {}", e.toString());
-      exchange.closeConnection();
-    }
   }
 }

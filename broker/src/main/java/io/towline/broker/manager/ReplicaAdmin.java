@@ -71,8 +71,8 @@ public final class ReplicaAdmin {
   }
 
   /**
-   * Advances start offsets, and responds once the live and the electable replicas have followed,
-   * and no former leader can serve the deleted records.
+   * Advances start offsets, and responds once they are durable here, the live and the electable
+   * replicas have followed, and no former leader can serve the deleted records.
    */
   public void deleteRecords(
       DeleteRecordsRequest request,

@@ -3,10 +3,12 @@ package io.towline.simulator.dataplane;
 import static io.towline.simulator.dataplane.Batches.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.towline.broker.fetch.ConsumerConfirmations;
 import io.towline.broker.fetch.FetchHandler;
 import io.towline.broker.fetch.FetchOrigin;
+import io.towline.broker.fetch.OffsetLookups;
 import io.towline.broker.fetch.ResponseReader;
 import io.towline.broker.partition.DiskExecutor;
 import io.towline.broker.partition.ExpectedElections;
@@ -16,6 +18,8 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.extension.FullDirectories;
+import io.towline.protocol.message.data.ListOffsetsRequest;
+import io.towline.protocol.message.data.ListOffsetsResponse;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
@@ -55,6 +59,30 @@ class DirectoryIsolationTest {
         .extracting(Batches::readValues)
         .containsExactly(List.of("a"), List.of("a"));
     assertThat(usedStores).containsExactly(getStore(0), getStore(1));
+  }
+
+  @Test
+  void searchesOneDirectoryWhileAnotherIsStalled() {
+    cluster.awaitResponse(leader.produce(0, -1, createBatch("a")));
+    cluster.awaitResponse(leader.produce(1, -1, createBatch("b")));
+    var stalledTasks = new ArrayList<Runnable>();
+    DiskExecutor executor =
+        createDiskExecutor(
+            store -> store.equals(getStore(0)) ? stalledTasks::add : leader.getScheduler());
+
+    var ofBoth = searchPartitions(executor, 0, 1);
+    var ofSecond = searchPartitions(executor, 1);
+
+    assertThat(cluster.awaitResponse(ofSecond).topics().getFirst().partitions())
+        .extracting(ListOffsetsResponse.Partition::offset)
+        .containsExactly(0L);
+    assertThat(ofBoth).isNotDone();
+    assertThat(stalledTasks).hasSize(1);
+    stalledTasks.getFirst().run();
+    assertThat(cluster.awaitResponse(ofBoth).topics().getFirst().partitions())
+        .extracting(
+            ListOffsetsResponse.Partition::partitionIndex, ListOffsetsResponse.Partition::offset)
+        .containsExactly(tuple(0, 0L), tuple(1, 0L));
   }
 
   /** Expected to fail. */
@@ -135,6 +163,39 @@ class DirectoryIsolationTest {
         .toList();
   }
 
+  private CompletableFuture<ListOffsetsResponse> searchPartitions(
+      DiskExecutor executor, int... partitions) {
+    var topic =
+        new ListOffsetsRequest.Topic(
+            ScriptedCluster.TOPIC,
+            IntStream.of(partitions)
+                .mapToObj(index -> new ListOffsetsRequest.Partition(index, -1, Batches.TIMESTAMP))
+                .toList());
+    var response = new CompletableFuture<ListOffsetsResponse>();
+    new OffsetLookups(leader.getPlane().getReplicas(), executor)
+        .listOffsets(
+            new ListOffsetsRequest(-1, (byte) 0, List.of(topic), 0),
+            (short) 11,
+            ScriptedBroker.CALLER,
+            leader.getScheduler(),
+            response::complete);
+    return response;
+  }
+
+  private static DiskExecutor createDiskExecutor(Function<LogStore, Executor> executors) {
+    return new DiskExecutor() {
+      @Override
+      public void execute(Runnable task) {
+        throw new AssertionError("The read used the threads that all directories share");
+      }
+
+      @Override
+      public Executor getExecutor(LogStore store) {
+        return executors.apply(store);
+      }
+    };
+  }
+
   private LogStore getStore(int partition) {
     return leader.getReplica(partition).getStore();
   }
@@ -146,18 +207,7 @@ class DirectoryIsolationTest {
       getStore(partition).checkpoint();
       leader.getReplica(partition).getLog().shrinkCache(0);
     }
-    var executor =
-        new DiskExecutor() {
-          @Override
-          public void execute(Runnable task) {
-            throw new AssertionError("The read used the threads that all directories share");
-          }
-
-          @Override
-          public Executor getExecutor(LogStore store) {
-            return executors.apply(store);
-          }
-        };
+    DiskExecutor executor = createDiskExecutor(executors);
     var replicas = leader.getPlane().getReplicas();
     var reader = new ResponseReader(replicas, executor, executor, 1 << 20);
     var response = new CompletableFuture<FetchResponse>();

@@ -267,7 +267,7 @@ class LeadershipConfirmationTest {
         new OffsetForLeaderEpochRequest(
             -1, List.of(new OffsetForLeaderEpochRequest.Topic(TOPIC, List.of(lookup))));
     var result = new CompletableFuture<OffsetForLeaderEpochResponse>();
-    new OffsetLookups(first.getPlane().getReplicas())
+    new OffsetLookups(first.getPlane().getReplicas(), Runnable::run)
         .findEpochEnds(request, CALLER, first.getScheduler(), result::complete);
     return result.thenApply(
         response -> response.topics().getFirst().partitions().getFirst().errorCode());

@@ -346,7 +346,7 @@ final class ScriptedBroker {
             ScriptedCluster.TOPIC,
             List.of(new ListOffsetsRequest.Partition(partition, -1, timestamp)));
     var result = new CompletableFuture<ListOffsetsResponse>();
-    new OffsetLookups(getPlane().getReplicas())
+    new OffsetLookups(getPlane().getReplicas(), Runnable::run)
         .listOffsets(
             new ListOffsetsRequest(-1, (byte) isolationLevel, List.of(topic), 0),
             (short) 11,
@@ -420,7 +420,7 @@ final class ScriptedBroker {
           if (lookupResult != null) {
             ownScheduler.execute(() -> result.complete(codec.decode(lookupResult, maxVersion)));
           } else if (canReach(leader) && request instanceof OffsetForLeaderEpochRequest query) {
-            new OffsetLookups(leader.getPlane().getReplicas())
+            new OffsetLookups(leader.getPlane().getReplicas(), Runnable::run)
                 .findEpochEnds(
                     query,
                     CALLER,

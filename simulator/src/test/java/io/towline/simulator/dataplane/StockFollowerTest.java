@@ -551,7 +551,7 @@ class StockFollowerTest {
                 List.of(new ListOffsetsRequest.Topic(ScriptedCluster.TOPIC, List.of(lookup))))
             .build();
     var result = new CompletableFuture<ListOffsetsResponse>();
-    new OffsetLookups(leader.getPlane().getReplicas())
+    new OffsetLookups(leader.getPlane().getReplicas(), Runnable::run)
         .listOffsets(
             request, (short) 9, ScriptedBroker.CALLER, leader.getScheduler(), result::complete);
     cluster.runFor(LeadershipConfirmer.TIMEOUT_MS);
