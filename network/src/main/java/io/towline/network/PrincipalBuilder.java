@@ -2,7 +2,6 @@ package io.towline.network;
 
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
-import io.towline.network.sasl.VerifiedToken;
 import io.towline.protocol.Principal;
 import java.net.InetAddress;
 import java.util.concurrent.CompletableFuture;

@@ -7,6 +7,7 @@ import io.towline.config.Config;
 import io.towline.config.plugin.PluginExecutor;
 import io.towline.config.plugin.PluginSettings;
 import io.towline.network.Futures;
+import io.towline.network.VerifiedToken;
 import io.towline.protocol.EmptyArrays;
 import io.towline.protocol.Principal;
 import java.util.List;

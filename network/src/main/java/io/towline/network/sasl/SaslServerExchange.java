@@ -1,5 +1,6 @@
 package io.towline.network.sasl;
 
+import io.towline.network.VerifiedToken;
 import io.towline.protocol.Principal;
 import java.util.concurrent.CompletableFuture;
 import javax.security.sasl.SaslServer;

@@ -3,6 +3,7 @@ package io.towline.network.sasl;
 import static java.util.Objects.requireNonNullElse;
 
 import io.towline.config.Config;
+import io.towline.network.VerifiedToken;
 import java.security.Key;
 import java.util.Collection;
 import java.util.HashSet;

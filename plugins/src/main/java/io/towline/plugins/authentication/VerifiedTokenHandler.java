@@ -2,8 +2,8 @@ package io.towline.plugins.authentication;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.towline.network.VerifiedToken;
 import io.towline.network.sasl.SaslFailure;
-import io.towline.network.sasl.VerifiedToken;
 import java.util.List;
 import java.util.Map;
 import javax.security.auth.callback.Callback;

@@ -14,8 +14,8 @@ import java.util.stream.IntStream;
 
 /**
  * One broker's volumes. DescribeLogDirs names no device, so directories that {@link
- * Volume#mayEqual} share one. Two equal, empty disks thus count once until they differ, which only
- * underestimates the space. Immutable. See journal/decisions/controller/balancer-volumes.md.
+ * VolumeUsage#mayEqual} share one. Two equal, empty disks thus count once until they differ, which
+ * only underestimates the space. Immutable. See journal/decisions/controller/balancer-volumes.md.
  */
 public final class Volumes {
   private static final long UNLIMITED_BYTES = Long.MAX_VALUE / 4;
@@ -23,11 +23,11 @@ public final class Volumes {
   /** With less usable space, a Towline directory is at the level LOW, whatever its ballast. */
   private static final int LOW_PERCENT = 13;
 
-  private final List<Volume> all = new ArrayList<>();
+  private final List<VolumeUsage> all = new ArrayList<>();
   private final Map<String, Integer> indexesByPath = new HashMap<>();
 
   /** The volumes on which the broker may create a replica. It chooses one by replica count. */
-  private final List<Volume> candidates;
+  private final List<VolumeUsage> candidates;
 
   /**
    * Groups the directories that are online and have a known size.
@@ -42,8 +42,8 @@ public final class Volumes {
       }
     }
 
-    List<Volume> accepting = all.stream().filter(Volume::acceptsReplicas).toList();
-    List<Volume> preferred =
+    List<VolumeUsage> accepting = all.stream().filter(VolumeUsage::acceptsReplicas).toList();
+    List<VolumeUsage> preferred =
         accepting.stream()
             .filter(volume -> volume.usableBytes() >= volume.totalBytes() / 100 * LOW_PERCENT)
             .toList();
@@ -58,7 +58,9 @@ public final class Volumes {
     return indexesByPath.getOrDefault(path, BrokerLoad.UNKNOWN);
   }
 
-  /** As {@link Volume#getHeadroomBytes}. A volume with an unknown {@code index} is unlimited. */
+  /**
+   * As {@link VolumeUsage#getHeadroomBytes}. A volume with an unknown {@code index} is unlimited.
+   */
   public long getHeadroomBytes(int index, int percent) {
     return index < 0 ? UNLIMITED_BYTES : all.get(index).getHeadroomBytes(percent);
   }
@@ -70,12 +72,12 @@ public final class Volumes {
 
   /** Returns the size of the volumes that accept replicas, or {@link BrokerLoad#UNKNOWN}. */
   public long getTotalBytes() {
-    return sumBytes(Volume::totalBytes);
+    return sumBytes(VolumeUsage::totalBytes);
   }
 
   /** Returns their free space, or {@link BrokerLoad#UNKNOWN}. */
   public long getUsableBytes() {
-    return sumBytes(Volume::usableBytes);
+    return sumBytes(VolumeUsage::usableBytes);
   }
 
   /** Returns over how many volumes the broker spreads new replicas, which is at least 1. */
@@ -106,10 +108,10 @@ public final class Volumes {
         .toArray();
   }
 
-  private boolean canRelieveLocally(Volume volume, int percent) {
+  private boolean canRelieveLocally(VolumeUsage volume, int percent) {
     LongSummaryStatistics headrooms =
         all.stream()
-            .filter(Volume::acceptsReplicas)
+            .filter(VolumeUsage::acceptsReplicas)
             .mapToLong(other -> other.getHeadroomBytes(percent))
             .filter(headroomBytes -> headroomBytes > 0)
             .summaryStatistics();
@@ -119,14 +121,14 @@ public final class Volumes {
         && (excessBytes == 0 || headrooms.getMax() >= volume.minLogBytes());
   }
 
-  private long sumBytes(ToLongFunction<Volume> getBytes) {
+  private long sumBytes(ToLongFunction<VolumeUsage> getBytes) {
     return candidates.isEmpty()
         ? BrokerLoad.UNKNOWN
-        : all.stream().filter(Volume::acceptsReplicas).mapToLong(getBytes).sum();
+        : all.stream().filter(VolumeUsage::acceptsReplicas).mapToLong(getBytes).sum();
   }
 
   /** Returns the index of the volume that now includes {@code added}. */
-  private int addVolume(Volume added) {
+  private int addVolume(VolumeUsage added) {
     for (int index = 0; index < all.size(); index++) {
       if (all.get(index).mayEqual(added)) {
         all.set(index, all.get(index).merge(added));
@@ -137,14 +139,14 @@ public final class Volumes {
     return all.size() - 1;
   }
 
-  private static Volume measureDirectory(Directory directory) {
+  private static VolumeUsage measureDirectory(Directory directory) {
     LongSummaryStatistics sizes =
         directory.topics().stream()
             .flatMap(topic -> topic.partitions().stream())
             .mapToLong(DescribeLogDirsResponse.Partition::partitionSize)
             .filter(sizeBytes -> sizeBytes > 0)
             .summaryStatistics();
-    return new Volume(
+    return new VolumeUsage(
         directory.totalBytes(),
         directory.usableBytes(),
         sizes.getSum(),

@@ -10,7 +10,7 @@ import io.towline.storage.space.SpaceUse;
  * @param minLogBytes the size of the smallest one that is not empty, or {@link Long#MAX_VALUE}
  * @param acceptsReplicas whether one of the directories is not cordoned
  */
-record Volume(
+record VolumeUsage(
     long totalBytes, long usableBytes, long logBytes, long minLogBytes, boolean acceptsReplicas) {
   /** A tenth of this is the free space below which a broker refuses producers by default. */
   private static final long MIN_CAPACITY_BYTES = 40L << 30;
@@ -34,15 +34,15 @@ record Volume(
   }
 
   /** Returns whether both have the same size and free space, and their logs fit the used space. */
-  boolean mayEqual(Volume other) {
+  boolean mayEqual(VolumeUsage other) {
     long toleranceBytes = totalBytes / TOLERANCE_DIVISOR;
     return totalBytes == other.totalBytes
         && Math.abs(usableBytes - other.usableBytes) <= toleranceBytes
         && logBytes + other.logBytes <= totalBytes - usableBytes + toleranceBytes;
   }
 
-  Volume merge(Volume other) {
-    return new Volume(
+  VolumeUsage merge(VolumeUsage other) {
+    return new VolumeUsage(
         totalBytes,
         Math.min(usableBytes, other.usableBytes),
         logBytes + other.logBytes,

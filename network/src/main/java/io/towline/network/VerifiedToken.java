@@ -1,4 +1,4 @@
-package io.towline.network.sasl;
+package io.towline.network;
 
 import java.util.Set;
 
