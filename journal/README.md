@@ -150,6 +150,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Command start-up](decisions/platform/command-start-up.md)
 - [The first rebalance on 18 brokers](decisions/platform/first-rebalance.md)
 - [Codecs generated from annotated records](decisions/platform/generated-codecs.md)
+- [Detecting half-open connections](decisions/platform/half-open-connections.md)
 - [A producer's latency beside heavy clients](decisions/platform/heavy-clients.md)
 - [JVM options: footprint, restart and pauses](decisions/platform/jvm-options.md)
 - [Showing the load without cluster-sized periodic work](decisions/platform/load-visibility.md)

@@ -50,7 +50,7 @@ A firewall rejects the packets between a leader and both followers with a TCP re
 | Stock | 29.8 s | 0.1 s |
 
 By reading, the reset reaches only the leader, whose response was rejected. Each follower keeps a half-open connection, and `LeaderFetcher` waits for `FetchRequestParts.TIMEOUT_MS`, 30 s, on a poll of 500 ms.
-The leader's heartbeats pass, so nothing replaces it. No guarantee bounds this delay, and the known issues do not list it. A shorter timeout for a response's first byte should end it; that was not built.
+The leader's heartbeats pass, so nothing replaces it. No guarantee bounds this delay. It is fixed as [R-1110](../bugs/replication/R-1110-half-open-connection.md).
 
 ## Not covered
 

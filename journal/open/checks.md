@@ -26,7 +26,6 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 ## Since 0.4.0
 
 - A KIP-848 consumer reported a revocation 6 s after another's assignment, 6 times in 270. That was not traced.
-- A follower below its stock leader's start offset never joins the ISR if brokers lack `Describe` on the topic, as on stock. `preflight` warns, but the log hides the denial.
 - By reading, a late InitializeShareGroupState after a deletion leaves state that fences a stock coordinator which creates that group again.
 - Just after its restart beside stock replicas, a Towline broker answered four retries of older batches of a deleted range with OUT_OF_ORDER_SEQUENCE_NUMBER ([check](../checks/order-and-rollback-fixes.md)).
   That is probably the limit of a described producer state. It was neither confirmed nor compared with 0.4.0.
@@ -43,7 +42,7 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 - [Q-643](../bugs/quorum/Q-643-zone-loss-at-scale.md): the duration of a zone's failover, stop and return at 1,008 brokers, and a suspicion at the start of an overload. Both depend on real processors.
 - [R-660](../bugs/replication/R-660-uneven-leaders-after-failover.md): uneven leader traffic after a failover during a rebalance, which later runs did not reproduce.
 - A rebalance right after a burst of writes, beside an empty stock broker, needed 7 or 8 plans, with 2 to 3 times the least bytes, in 3 of 3 runs. It was not traced.
-- [D-661](../bugs/storage/D-661-one-directory-delays-others.md): the threads that timestamp searches, DeleteRecords and DescribeLogDirs share.
+- [D-661](../bugs/storage/D-661-one-directory-delays-others.md): a file system that blocks the query of its free space holds the threads of DescribeLogDirs, which share groups also use.
 
 ## Known only by reading
 
