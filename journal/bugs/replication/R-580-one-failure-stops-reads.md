@@ -49,4 +49,7 @@ S has the same metadata and the same log as when L and F had never been replicas
 | L serves the deleted records | The present behavior, and stock's |
 
 A list of former replicas that each leader stores and passes to its followers would close it among Towline brokers. It needs a new stored and wire format, and blocks DeleteRecords after the
-usual repair, a reassignment away from two dead brokers, until they are unregistered. It was not built.
+usual repair, a reassignment away from two dead brokers, until they are unregistered.
+
+A prototype kept that list in the successor's memory. In the simulator, its deletion then timed out after the reassignment, which closed the test's case. But the former leader served the deleted record again once the successor had restarted,
+and with both former replicas dead, DeleteRecords still timed out 10 minutes after the repair. A stored list would remove the first result and make the second permanent. A lasting refusal after an ordinary repair is the likelier harm, so it was not kept.

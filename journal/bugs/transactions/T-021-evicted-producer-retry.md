@@ -16,6 +16,9 @@
   [T-3](T-003-partial-refusal.md), so it would replace a duplicate after two faults with a loss after one. One application that leaks producers would also stop all new ones, which `ManyProducersTest` forbids.
 - **Not built: an exact bitmap of the evicted ids,** at 2 bytes or less each. It has no false match, but also no sequence, so it cannot tell a retry from an idle producer's next batch. A refusal would fail such batches without any fault.
   A search of the log reads at most 64 MiB, and the first attempt lies behind the batches of several hundred thousand other producers. It would also only raise the limit.
+- **Tried: finding the producer in the log,** as a fetch finds evicted aborts. A prototype searched for each unknown producer in the evicted id range, whatever its timestamp, confirmed a batch that it found, and appended any other.
+  In the simulator it confirmed the renewed retry, but stored it twice again once DeleteRecords had removed the first attempt. Of 500 new producers, in a partition with room for 55, none caused a search with ids from one broker, 282 did with three, and 395 with thirty.
+  Each search reads up to 64 MiB on a disk thread, so plain use with short-lived producers would overload the disks. Aborts differ: a fetch names their offsets, and they matter only while those records exist. It was not kept.
 - **Not built: positions on the disk.** That is the only exact design. It needs a new file for each log, which a new replica, a move and a truncation must all carry along.
 - **No fix within the memory.** Take n producers that each have sent one batch, of which any subset was stored, and let retention delete those batches. A right answer to each retry tells whether it was stored, so the state needs n bits, and n has no bound.
   Only storage that grows with n, or a refusal of some valid batches, avoids the duplicate. The first is the design above, which remains untried.

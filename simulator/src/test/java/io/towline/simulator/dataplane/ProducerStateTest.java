@@ -144,12 +144,17 @@ class ProducerStateTest {
   }
 
   // Expected to fail: journal/bugs/transactions/T-021-evicted-producer-retry.md
-  @Test
-  void storesNoRenewedRetryOfAProducerWhosePositionIsEvicted() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void storesNoRenewedRetryOfAProducerWhosePositionIsEvicted(boolean isDeleted) {
     writeWithManyProducers();
-    ErrorCode error = cluster.awaitError(first.produce(-1, createBatch(0, 0, PRODUCER_COUNT)));
+    if (isDeleted) {
+      deleteRecords(1);
+    }
+    cluster.awaitError(first.produce(-1, createBatch(0, 0, PRODUCER_COUNT)));
+    long endOffset = first.getReplica(0).getLog().getEndOffset();
 
-    assertThatThrownBy(() -> assertThat(error).isNotEqualTo(ErrorCode.NONE))
+    assertThatThrownBy(() -> assertThat(endOffset).isEqualTo(PRODUCER_COUNT))
         .isInstanceOf(AssertionError.class);
   }
 
