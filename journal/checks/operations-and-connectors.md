@@ -5,6 +5,8 @@ No run lost an `acks=all` record. It has one find, of low severity.
 
 ## Find: a second swap revives outdated groups
 
+It is [T-1100](../bugs/transactions/T-1100-second-swap-revives-groups.md).
+
 Swap from 3.9.1, enable `group.version`, use two KIP-848 groups, disable the feature and roll back. Use both ids with classic consumers, delete one of the groups, and swap again.
 `checkpoint` and `preflight` exit with 0. The running classic member is dropped and joins again, and the deleted group is listed again. The offsets stay.
 That happened in 2 of 2 runs, and not in a control whose KIP-848 groups had other ids.
@@ -33,10 +35,12 @@ That happened in 2 of 2 runs, and not in a control whose KIP-848 groups had othe
 
 ## Leads
 
-- After a rollback to 4.0.2, OffsetFetch returned nothing for 2 groups that had changed to the streams protocol after their last commit. By reading, the offsets return when a member joins.
-- Once, stock 4.4.0 admitted a share group under the id of a consumer group. After the swap, Towline served the consumer group, and the share group after its deletion and a restart.
-- librdkafka's deprecated `list_groups` succeeded without a stopping broker's groups in 6 of about 5,100 calls, and did so on stock too. In both traced calls a broker had answered without groups,
-  probably with a retriable error that the client drops. The known issues do not mention it.
-- By reading, the find can expire offsets early, since the revived group has an old time of its last change. A later rollback to 4.4.0 may fail to load two types under one id.
-- By reading, `checkpoint` does not warn of a topic key that the older release lacks.
-- Not run: power losses during a conversion, recovery of a dynamic quorum or of combined nodes, OAuth and Kerberos in a swap, and MirrorMaker 2 of 3.x.
+| Lead | Outcome |
+|---|---|
+| After a rollback to 4.0.2, OffsetFetch returned nothing for 2 groups that had changed to the streams protocol after their last commit | Reproduced. A member that joined continued at the right offset. It is an open part of T-1100 |
+| Once, stock 4.4.0 admitted a share group under the id of a consumer group. After the swap, Towline served the consumer group, and the share group after its deletion and a restart | Stock's part was not reproduced. Towline now serves the group with the latest record, and revives no other |
+| librdkafka's deprecated `list_groups` succeeded without a stopping broker's groups in 6 of about 5,100 calls, and did so on stock too | A known issue of that client. In both traced calls a broker had answered without groups, probably with a retriable error that the client drops |
+| By reading, the find can expire offsets early, and a later rollback to 4.4.0 may fail to load two types under one id | Both were reproduced, the first in a unit test. See T-1100 |
+| By reading, `checkpoint` does not warn of a topic key that the older release lacks | With `max.decompressed.message.bytes`, 4.0.2 started and served the topic. It refused another config change, naming that key, until the key was deleted. The swap guide now says so |
+
+Not run: power losses during a conversion, recovery of a dynamic quorum or of combined nodes, OAuth and Kerberos in a swap, and MirrorMaker 2 of 3.x.

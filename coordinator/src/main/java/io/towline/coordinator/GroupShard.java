@@ -6,6 +6,7 @@ import io.towline.coordinator.consumer.RegainedPartitions;
 import io.towline.coordinator.record.LatestRecords;
 import io.towline.coordinator.record.OffsetKey;
 import io.towline.coordinator.record.RecordType;
+import io.towline.coordinator.record.ReusedGroupId;
 import io.towline.coordinator.shard.Group;
 import io.towline.coordinator.shard.GroupClient;
 import io.towline.coordinator.shard.GroupMemory;
@@ -83,9 +84,26 @@ public final class GroupShard implements Shard {
           groups.computeIfAbsent(key.groupId(), groupId -> new ClassicGroup(context, groupId));
         });
     shareGroups = new ShareGroups(context, shareStates, shareBudget, groups, records);
+    records.listReusedGroupIds().forEach(this::deleteOutdatedRecords);
     context.getHost().getRequestOrder().getCommittedKeys().removeIf(key -> !offsets.hasOffset(key));
     expiryTimer = context.getTimers().create(this::expireOffsets);
     expiryTimer.restart(context.getNumber(GroupSettings.OFFSETS_RETENTION_CHECK_INTERVAL_MS));
+  }
+
+  /** It repeats loaded records, so it must precede every change of the group. */
+  private void deleteOutdatedRecords(ReusedGroupId reusedId) {
+    ShardHost host = context.getHost();
+    if (reusedId.estimateRepairBytes() > host.getMaxRecordBytes() || !host.checkWritable()) {
+      // Each load ignores those records anyway.
+      return;
+    }
+    reusedId.visitRepairRecords(context::writeEncoded);
+    if (reusedId.currentRecords().isEmpty()
+        && groups.get(reusedId.groupId()) instanceof ClassicGroup classic) {
+      // Stock returns no offsets of a group whose last record is a tombstone.
+      classic.persistGroup();
+    }
+    host.flushIfFull();
   }
 
   public ConsumerGroups getConsumerGroups() {

@@ -266,12 +266,12 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
                     .committedOffset()));
   }
 
-  /** Commits a record as another coordinator would, for the next load. */
+  /** Commits a record as another coordinator would, for the next load. Null is a tombstone. */
   <K, V> void writeRecord(RecordType<K, V> type, K key, V value) {
     committed.add(
         RecordBatch.wrap(
             new RecordBatchBuilder()
-                .append(nowMs, type.encodeKey(key), type.encodeValue(value))
+                .append(nowMs, type.encodeKey(key), value == null ? null : type.encodeValue(value))
                 .build(0, 0)));
   }
 

@@ -4,10 +4,13 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordCursor;
 import io.towline.protocol.record.TransactionMarker;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The latest value of each key in a partition. Records are decoded only at the end, so loading does
  * not decode the many that were overwritten. Types that Towline does not know are ignored. A
- * transaction's records count from its commit marker.
+ * transaction's records count from its commit marker. Of the groups that have had one id, only the
+ * latest has values; see {@link GroupKeyIndex}.
  */
 public class LatestRecords {
   /** Receives a live record, and the leader epoch of the batch that wrote it. */
@@ -29,6 +33,7 @@ public class LatestRecords {
 
   private final PendingWrites<ByteBuffer, Value> pending = new PendingWrites<>();
 
+  private final GroupKeyIndex groupKeys = new GroupKeyIndex();
   private final Set<String> uncertainNames = new HashSet<>();
   private long recordCount;
   private int batchEpoch;
@@ -118,10 +123,13 @@ public class LatestRecords {
         continue;
       }
       recordCount++;
+      if (!batch.isTransactional()) {
+        groupKeys.addRecord(key, value == null, this::removeValue);
+      }
       // Keys and values are copied, because a slice would keep its whole read buffer in memory.
       if (value == null) {
         pending.removeKey(key);
-        getOrCreateValues(key).remove(key);
+        removeValue(key);
       } else if (batch.isTransactional()) {
         pending.addWrite(batch.producerId(), copyBuffer(key), copyValue(value));
       } else {
@@ -152,6 +160,23 @@ public class LatestRecords {
     });
   }
 
+  public List<ReusedGroupId> listReusedGroupIds() {
+    var reusedIds = new ArrayList<ReusedGroupId>();
+    for (var group : groupKeys.listGroupsWithOutdatedKeys()) {
+      var currentRecords = new LinkedHashMap<ByteBuffer, ByteBuffer>();
+      for (ByteBuffer key : group.getValue().currentKeys) {
+        currentRecords.put(key, Objects.requireNonNull(getOrCreateValues(key).get(key)).bytes);
+      }
+      reusedIds.add(
+          new ReusedGroupId(group.getKey(), group.getValue().outdatedKeys, currentRecords));
+    }
+    return reusedIds;
+  }
+
+  private void removeValue(ByteBuffer key) {
+    getOrCreateValues(key).remove(key);
+  }
+
   private Map<ByteBuffer, Value> getOrCreateValues(ByteBuffer key) {
     return valuesByType.computeIfAbsent(getTypeCode(key), _ -> new LinkedHashMap<>());
   }
@@ -164,7 +189,7 @@ public class LatestRecords {
     return new Value(copyBuffer(bytes), batchEpoch);
   }
 
-  private static ByteBuffer copyBuffer(ByteBuffer bytes) {
+  static ByteBuffer copyBuffer(ByteBuffer bytes) {
     return ByteBuffer.allocate(bytes.remaining()).put(bytes).flip();
   }
 }

@@ -12,6 +12,7 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
+import java.nio.ByteBuffer;
 import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -141,8 +142,11 @@ public final class ShardContext {
 
   /** Adds a record to the next batch; a null {@code value} is a tombstone. */
   public <K, V> void write(RecordType<K, V> type, K key, @Nullable V value) {
-    batch.append(
-        getWallClockMs(), type.encodeKey(key), value == null ? null : type.encodeValue(value));
+    writeEncoded(type.encodeKey(key), value == null ? null : type.encodeValue(value));
+  }
+
+  public void writeEncoded(ByteBuffer key, @Nullable ByteBuffer value) {
+    batch.append(getWallClockMs(), key, value);
   }
 
   boolean hasRecords() {

@@ -23,6 +23,9 @@ public interface ShardHost {
   /** Whether the partition accepts no record, so that only reads are served. */
   boolean isReadOnly();
 
+  /** Returns whether a load may write. If not, the shard is read-only and loads again later. */
+  boolean checkWritable();
+
   /**
    * Appends the records written so far, and then runs {@code append}. A refusal leaves the shard
    * loaded, so the caller changes its state only after this call.

@@ -116,6 +116,9 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
     shard = shardFactory.apply(context, contents.records());
     memory.scheduleMeasurement();
     armTimer();
+    if (context.hasRecords()) {
+      scheduleFlush();
+    }
   }
 
   /** Runs {@code operation}, and completes {@code response} once its outcome is committed. */
@@ -231,6 +234,12 @@ final class ShardRuntime<S extends Shard> implements ShardHost {
   @Override
   public boolean isReadOnly() {
     return isReadOnly;
+  }
+
+  @Override
+  public boolean checkWritable() {
+    isReadOnly |= log.isBelowMinIsr();
+    return !isReadOnly;
   }
 
   @Override

@@ -74,7 +74,7 @@ public final class ShareGroups {
           member.previousEpoch = value.previousMemberEpoch();
           member.assignment = value.assignedPartitions();
         });
-    // Releases that did not serve share groups may have given the id to another group.
+    // A release without share groups may have stored offsets under the id.
     loaded.forEach(groups::putIfAbsent);
   }
 

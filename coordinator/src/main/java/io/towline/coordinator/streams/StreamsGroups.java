@@ -70,12 +70,9 @@ public final class StreamsGroups {
         (key, value) -> {
           try {
             Topologies.validate(value);
-            // Releases that did not serve streams groups may have given the id to another group.
-            if (!groups.containsKey(key.groupId())) {
-              loaded.put(
-                  key.groupId(),
-                  new StreamsGroup(context, key.groupId(), Topologies.normalize(value)));
-            }
+            loaded.put(
+                key.groupId(),
+                new StreamsGroup(context, key.groupId(), Topologies.normalize(value)));
           } catch (ApiException e) {
             LOG.warn(
                 "Ignoring the streams group {}, whose topology is invalid: {}",

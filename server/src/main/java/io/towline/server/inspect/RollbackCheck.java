@@ -3,6 +3,7 @@ package io.towline.server.inspect;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.coordinator.record.RecordType;
+import io.towline.coordinator.record.StockGroupReplay;
 import io.towline.metadata.Features;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.TopicNames;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds what a stock release cannot load from a stopped node's directories. */
@@ -77,12 +79,22 @@ public final class RollbackCheck {
 
   /** Kafka 4.0 reads the records of share groups with other schemas, and 3.9 skips them. */
   public void checkLog(PartitionLog log) throws IOException {
-    if (releases.contains(StockRelease.V4_0)
-        && log.getTopic().equals(TopicNames.CONSUMER_OFFSETS)
-        && hasShareGroupRecord(log)) {
+    if (!log.getTopic().equals(TopicNames.CONSUMER_OFFSETS)) {
+      return;
+    }
+    if (releases.contains(StockRelease.V4_0) && hasRecord(log, (key, _) -> isShareGroupKey(key))) {
       failures.add(
           "Kafka 4.0 cannot load %s-%d, which has records of share groups. Reassign it to other brokers, or delete those groups and let compaction remove their records and tombstones"
               .formatted(log.getTopic(), log.getPartition()));
+    }
+    for (StockRelease release : releases) {
+      var replay = new StockGroupReplay(/* skipsStreamsGroups= */ release == StockRelease.V4_0);
+      if (release != StockRelease.V3_9
+          && hasRecord(log, (key, value) -> !replay.tryReplayRecord(key, value))) {
+        failures.add(
+            "Kafka %s cannot load %s-%d, which has records of two group types under one id. Reassign it to other brokers, or run Towline until compaction has removed those of the former group"
+                .formatted(release, log.getTopic(), log.getPartition()));
+      }
     }
   }
 
@@ -123,13 +135,18 @@ public final class RollbackCheck {
         .toList();
   }
 
-  private static boolean hasShareGroupRecord(PartitionLog log) throws IOException {
+  private static boolean hasRecord(
+      PartitionLog log, BiPredicate<ByteBuffer, @Nullable ByteBuffer> predicate)
+      throws IOException {
     var batches = new BatchCursor(log, log.getStartOffset(), log.getEndOffset());
     for (ByteBuffer bytes = batches.next(); bytes != null; bytes = batches.next()) {
       RecordBatch batch = RecordBatch.wrap(bytes);
       if (!batch.isControl()) {
         for (RecordCursor cursor = batch.openCursor(); cursor.next(); ) {
-          if (isShareGroupKey(cursor.key())) {
+          ByteBuffer key = cursor.key();
+          if (key != null
+              && key.remaining() >= Short.BYTES
+              && predicate.test(key, cursor.value())) {
             return true;
           }
         }
@@ -138,10 +155,7 @@ public final class RollbackCheck {
     return false;
   }
 
-  private static boolean isShareGroupKey(@Nullable ByteBuffer key) {
-    if (key == null || key.remaining() < Short.BYTES) {
-      return false;
-    }
+  private static boolean isShareGroupKey(ByteBuffer key) {
     int code = key.getShort(key.position());
     return code >= RecordType.SHARE_MEMBER.code() && code <= RecordType.SHARE_TOPICS.code();
   }

@@ -1,0 +1,252 @@
+package io.towline.coordinator;
+
+import static io.towline.coordinator.CoordinatorHarness.GROUP;
+import static io.towline.coordinator.CoordinatorHarness.TOPIC;
+import static io.towline.coordinator.CoordinatorHarness.TOPIC_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.towline.coordinator.record.ClassicGroupValue;
+import io.towline.coordinator.record.GroupEpochValue;
+import io.towline.coordinator.record.GroupKey;
+import io.towline.coordinator.record.MemberKey;
+import io.towline.coordinator.record.MemberValue;
+import io.towline.coordinator.record.OffsetKey;
+import io.towline.coordinator.record.OffsetValue;
+import io.towline.coordinator.record.RecordType;
+import io.towline.coordinator.record.ShareEpochValue;
+import io.towline.coordinator.record.StockGroupReplay;
+import io.towline.coordinator.record.StreamsEpochValue;
+import io.towline.coordinator.record.TargetEpochValue;
+import io.towline.coordinator.shard.Coordinator;
+import io.towline.protocol.message.group.ListGroupsResponse;
+import io.towline.protocol.message.streams.Topology;
+import io.towline.protocol.record.RecordBatch;
+import io.towline.protocol.record.RecordCursor;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A release that skips the records of a group has given its id to a group of another type. */
+class ReusedGroupIdTest {
+  private static final GroupKey KEY = new GroupKey(GROUP);
+
+  private final CoordinatorHarness harness = new CoordinatorHarness();
+
+  static Stream<Arguments> listTypePairs() {
+    List<String> types = List.of("classic", "consumer", "share", "streams");
+    return types.stream()
+        .flatMap(former ->
+            types.stream()
+                .filter(type -> !type.equals(former))
+                .map(type -> Arguments.of(former, type)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listTypePairs")
+  void loadsTheLatestGroupAndDeletesTheFormerOnce(String formerType, String type) {
+    writeGroup(formerType);
+    writeGroup(type);
+
+    harness.failOver();
+
+    assertThat(listGroupTypes()).containsExactly(type);
+    int batchCount = harness.getBatches().size();
+    harness.failOver();
+    assertThat(listGroupTypes()).containsExactly(type);
+    assertThat(harness.getBatches()).hasSize(batchCount);
+    assertThat(canStockReplay(/* skipsStreamsGroups= */ false)).isEqualTo(type.equals("classic"));
+    assertThat(describeLastBatch()).contains("-" + getGroupRecordType(formerType).code());
+  }
+
+  @ParameterizedTest
+  @MethodSource("listTypePairs")
+  void revivesNoGroupAfterItsSuccessorWasDeletedAndCompacted(String formerType, String type) {
+    writeGroup(formerType);
+    harness.writeRecord(getGroupRecordType(type), KEY, null);
+
+    harness.failOver();
+
+    assertThat(listGroupTypes()).isEmpty();
+    assertThat(describeLastBatch()).contains("-" + getGroupRecordType(formerType).code());
+  }
+
+  @Test
+  void deletesTheFormerGroupOnlyWhileStockHoldsNoGroup() {
+    writeGroup("share");
+    writeGroup("classic");
+
+    harness.failOver();
+
+    assertThat(describeLastBatch()).containsExactly("-2", "-6", "-3", "-11", "+2");
+  }
+
+  @Test
+  void endsWithAGroupForOffsetsThatFollowADeletion() {
+    writeGroup("consumer");
+    harness.writeRecord(RecordType.CLASSIC_GROUP, KEY, null);
+    writeOffset();
+
+    harness.failOver();
+
+    assertThat(describeLastBatch()).containsExactly("-2", "-6", "-3", "+2");
+    assertThat(harness.fetchOffset()).isCompletedWithValue(7L);
+  }
+
+  @Test
+  void dropsTheMembersOfAFormerGroupOfTheSameType() {
+    writeGroup("consumer");
+    harness.writeRecord(
+        RecordType.MEMBER,
+        new MemberKey(GROUP, "member"),
+        new MemberValue(null, null, "client", "host", List.of(), "", 1000, null, null));
+    harness.writeRecord(RecordType.CLASSIC_GROUP, KEY, null);
+    writeGroup("consumer");
+
+    harness.failOver();
+
+    assertThat(harness.run(shard -> shard.describeConsumerGroup(GROUP)).resultNow().members())
+        .isEmpty();
+    assertThat(describeLastBatch()).containsExactly("-2", "-6", "-3", "-5", "+3", "+6");
+  }
+
+  @Test
+  void agesOffsetsFromTheLastChangeOfTheLatestGroup() {
+    harness.coordinator.handleResignation(0);
+    writeGroup("consumer");
+    writeOffset();
+    harness.advance(Duration.ofDays(8).toMillis());
+    writeGroup("classic");
+
+    harness.failOver();
+
+    harness.advance(Duration.ofDays(6).toMillis());
+    assertThat(harness.fetchOffset()).isCompletedWithValue(7L);
+    harness.advance(Duration.ofDays(2).toMillis());
+    assertThat(harness.fetchOffset()).isCompletedWithValue(-1L);
+  }
+
+  @Test
+  void servesTheLatestGroupBelowTheMinimumIsrAndDeletesTheFormerLater() {
+    writeGroup("consumer");
+    writeGroup("classic");
+    harness.isBelowMinIsr = true;
+
+    harness.failOver();
+
+    assertThat(listGroupTypes()).containsExactly("classic");
+    harness.isBelowMinIsr = false;
+    harness.advance(5_000);
+    assertThat(describeLastBatch()).containsExactly("-2", "-6", "-3", "+2");
+  }
+
+  @Test
+  void servesTheLatestGroupIfItsRepairExceedsABatch() {
+    writeGroup("consumer");
+    writeGroup("classic");
+    harness.maxBatchBytes = 100;
+
+    harness.failOver();
+
+    assertThat(listGroupTypes()).containsExactly("classic");
+    assertThat(describeLastBatch()).containsExactly("+2");
+  }
+
+  // Expected to fail: journal/bugs/transactions/T-1100-second-swap-revives-groups.md
+  @Test
+  void revivesNoGroupWhoseDeletionLeftOnlyTombstonesOfOffsets() {
+    writeGroup("consumer");
+    writeOffset();
+    harness.writeRecord(RecordType.OFFSET, new OffsetKey(GROUP, TOPIC, 0), null);
+
+    harness.failOver();
+
+    List<String> types = listGroupTypes();
+    assertThatThrownBy(() -> assertThat(types).isEmpty()).isInstanceOf(AssertionError.class);
+    harness.advance(Duration.ofMinutes(10).toMillis());
+    assertThat(listGroupTypes()).isEmpty();
+  }
+
+  @Test
+  void predictsThatOnlyAStockReleaseWithStreamsGroupsFailsAtTheirSuccessor() {
+    writeGroup("streams");
+    writeGroup("consumer");
+
+    assertThat(canStockReplay(/* skipsStreamsGroups= */ true)).isTrue();
+    assertThat(canStockReplay(/* skipsStreamsGroups= */ false)).isFalse();
+  }
+
+  private boolean canStockReplay(boolean skipsStreamsGroups) {
+    var replay = new StockGroupReplay(skipsStreamsGroups);
+    for (RecordBatch batch : harness.getBatches()) {
+      for (RecordCursor record = batch.openCursor(); record.next(); ) {
+        if (!replay.tryReplayRecord(record.key(), record.value())) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private static RecordType<GroupKey, ?> getGroupRecordType(String type) {
+    return switch (type) {
+      case "classic" -> RecordType.CLASSIC_GROUP;
+      case "consumer" -> RecordType.GROUP_EPOCH;
+      case "share" -> RecordType.SHARE_EPOCH;
+      default -> RecordType.STREAMS_EPOCH;
+    };
+  }
+
+  private void writeGroup(String type) {
+    long nowMs = harness.getWallClockMs();
+    switch (type) {
+      case "classic" ->
+          harness.writeRecord(
+              RecordType.CLASSIC_GROUP,
+              KEY,
+              new ClassicGroupValue("consumer", 1, null, null, nowMs, List.of()));
+      case "consumer" -> {
+        harness.writeRecord(RecordType.GROUP_EPOCH, KEY, new GroupEpochValue(1, 0));
+        harness.writeRecord(RecordType.TARGET_EPOCH, KEY, new TargetEpochValue(1, nowMs));
+      }
+      case "share" -> harness.writeRecord(RecordType.SHARE_EPOCH, KEY, new ShareEpochValue(1, 0));
+      default -> {
+        harness.writeRecord(RecordType.STREAMS_TOPOLOGY, KEY, new Topology(0, List.of()));
+        harness.writeRecord(
+            RecordType.STREAMS_EPOCH, KEY, new StreamsEpochValue(1, 0, -1, null, -1, -1));
+      }
+    }
+  }
+
+  private void writeOffset() {
+    harness.writeRecord(
+        RecordType.OFFSET,
+        new OffsetKey(GROUP, TOPIC, 0),
+        new OffsetValue(7, -1, "", harness.getWallClockMs(), -1, TOPIC_ID));
+  }
+
+  private List<String> listGroupTypes() {
+    var groups =
+        harness.coordinator.runDeferred(
+            GROUP,
+            Coordinator.Access.READ,
+            shard -> CompletableFuture.completedFuture(shard.listGroups()));
+    harness.advance(0);
+    return groups.resultNow().stream().map(ListGroupsResponse.Group::groupType).toList();
+  }
+
+  /** Returns each record's type code, after "-" for a tombstone and "+" for a value. */
+  private List<String> describeLastBatch() {
+    var records = new ArrayList<String>();
+    for (RecordCursor record = harness.getBatches().getLast().openCursor(); record.next(); ) {
+      records.add((record.value() == null ? "-" : "+") + record.key().getShort());
+    }
+    return records;
+  }
+}
