@@ -5,6 +5,6 @@
 - **Cause:** stock and Java clients read a control or octal character there, and `JaasOptions.unquote` only drops the backslash.
 - **Fix:** `JaasEntry` reads the entry with `StreamTokenizer`. Its words may have more characters than stock's, so that an unquoted `user_a@b` keeps working.
 - **Same kind:** only the first PLAIN entry of a JAAS section gave users, and a login did not take its password from the module of the other password mechanism.
-- **Cost:** such a password changes for a client that relied on 0.4.0, and an unquoted value with `/` or `=` is refused. The changelog has the upgrade step.
+- **Cost:** such a password changes for a client that relied on 0.4.0, and an unquoted name or value with `/`, `'` or `=` is refused. At the end of a line, the `/` starts a comment instead, as for stock and Java clients. The changelog has the upgrade step.
 - **Remaining difference:** if the modules of PLAIN and SCRAM both have a `username`, a login uses its own mechanism's, as in 0.4.0. Stock uses the first.
 - **Test:** `JaasComparisonTest` compares over 5,000 random entries and several files with stock. `incidents/jaas-password-characters`.

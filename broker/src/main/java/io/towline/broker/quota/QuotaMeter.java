@@ -21,10 +21,23 @@ final class QuotaMeter {
   @GuardedBy("this")
   private long totalThrottleMs;
 
+  @GuardedBy("this")
+  private double ratePerSecond;
+
   private volatile @Nullable FetchQueue fetchQueue;
 
   QuotaMeter(double ratePerSecond, double burstSeconds, long nowNanos) {
     bucket = new TokenBucket(ratePerSecond, burstSeconds, nowNanos);
+    this.ratePerSecond = ratePerSecond;
+  }
+
+  /** A new rate empties the queue, whose deadlines and share derive from the previous one. */
+  synchronized void setRate(double newRatePerSecond, long nowNanos) {
+    bucket.setRate(newRatePerSecond, nowNanos);
+    if (newRatePerSecond != ratePerSecond) {
+      ratePerSecond = newRatePerSecond;
+      fetchQueue = null;
+    }
   }
 
   /**
@@ -32,7 +45,7 @@ final class QuotaMeter {
    * milliseconds.
    */
   synchronized int chargeUnits(double units, double ratePerSecond, long nowNanos) {
-    bucket.setRate(ratePerSecond, nowNanos);
+    setRate(ratePerSecond, nowNanos);
     bucket.takeTokens(units, nowNanos);
     int throttleMs = bucket.getDelayMs(nowNanos);
     chargeTimeNanos = nowNanos;

@@ -111,6 +111,7 @@ final class QuotaTracker {
    */
   int getAllowance(Limit limit, QuotaFetcher fetcher, long nowNanos) {
     QuotaMeter meter = getOrCreateMeter(limit, nowNanos);
+    meter.setRate(limit.ratePerSecond(), nowNanos);
     int delayMs = meter.getDelayMs(nowNanos);
     double spareSeconds = 2 * burstSeconds - delayMs / 1000.0;
     FetchQueue queue = meter.findFetchQueue();

@@ -114,6 +114,22 @@ final class QuotaTrackerTest {
   }
 
   @Test
+  void raisedQuotaEndsTheWaitForDisconnectedConsumers() {
+    setQuota(List.of(createClient(null)), 1000);
+    QuotaTracker.Limit limit = findLimit("alice", "app");
+    tracker.charge(limit, 40_000, 0);
+    for (QuotaFetcher fetcher : Stream.generate(QuotaFetcher::new).limit(30).toList()) {
+      for (int attempt = 0; attempt < 2; attempt++) {
+        tracker.chargeFetch(limit, fetcher, tracker.getAllowance(limit, fetcher, 0), 0);
+      }
+    }
+
+    var raised = new QuotaTracker.Limit(limit.account(), 1_000_000);
+
+    assertThat(tracker.getAllowance(raised, new QuotaFetcher(), 0)).isPositive();
+  }
+
+  @Test
   void servesOthersAfterTheWaitingConsumersHaveDisconnected() {
     setQuota(List.of(createClient(null)), 1000);
     QuotaTracker.Limit limit = findLimit("alice", "app");

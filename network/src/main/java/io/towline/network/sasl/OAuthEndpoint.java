@@ -16,6 +16,7 @@ import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.HttpsURLConnection;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class OAuthEndpoint {
   private static final int MAX_BODY_BYTES = 4 << 20;
+  private static final int MAX_REDIRECT_COUNT = 5;
+  private static final int TEMPORARY_REDIRECT = 307;
+  private static final int PERMANENT_REDIRECT = 308;
 
   /** The Authorization header and the URL-encoded body of a POST request. */
   record Form(String authorization, String body) {
@@ -85,7 +89,7 @@ final class OAuthEndpoint {
     Thread reader =
         Thread.startVirtualThread(() -> {
           try {
-            text.complete(isFile() ? readFile() : sendRequest(url, form));
+            text.complete(isFile() ? readFile() : sendRequest(url, form, 0));
           } catch (IOException | RuntimeException e) {
             text.completeExceptionally(e);
           }
@@ -114,12 +118,15 @@ final class OAuthEndpoint {
     return Files.readString(Path.of(uri.isOpaque() ? uri.getSchemeSpecificPart() : uri.getPath()));
   }
 
-  private String sendRequest(URL target, @Nullable Form form) throws IOException {
+  private String sendRequest(URL target, @Nullable Form form, int redirectCount)
+      throws IOException {
     var connection = (HttpURLConnection) target.openConnection();
     try {
       if (socketFactory != null && connection instanceof HttpsURLConnection secure) {
         secure.setSSLSocketFactory(socketFactory);
       }
+      // The connection itself follows neither status 308 nor a change of the protocol.
+      connection.setInstanceFollowRedirects(false);
       connection.setConnectTimeout(connectTimeoutMs);
       connection.setReadTimeout(readTimeoutMs);
       connection.setRequestProperty("Accept", "application/json");
@@ -132,13 +139,9 @@ final class OAuthEndpoint {
         }
       }
       int status = connection.getResponseCode();
-      String location = String.valueOf(connection.getHeaderField("Location"));
-      // The connection itself follows only the redirects that keep the protocol.
-      if (status / 100 == 3
-          && form == null
-          && target.getProtocol().equals("http")
-          && location.startsWith("https:")) {
-        return sendRequest(URI.create(location).toURL(), null);
+      String location = connection.getHeaderField("Location");
+      if (status / 100 == 3 && location != null) {
+        return followRedirect(target, location, keepsMethod(status) ? form : null, redirectCount);
       }
       if (status / 100 != 2) {
         throw new IOException("%s answered with status %d".formatted(uri, status));
@@ -154,5 +157,22 @@ final class OAuthEndpoint {
     } finally {
       connection.disconnect();
     }
+  }
+
+  private static boolean keepsMethod(int status) {
+    return status == TEMPORARY_REDIRECT || status == PERMANENT_REDIRECT;
+  }
+
+  private String followRedirect(URL source, String location, @Nullable Form form, int redirectCount)
+      throws IOException {
+    URL target = URI.create(source.toString()).resolve(location).toURL();
+    if (redirectCount == MAX_REDIRECT_COUNT
+        || !Set.of("https", source.getProtocol()).contains(target.getProtocol())
+        || (form != null && !target.getHost().equalsIgnoreCase(source.getHost()))) {
+      throw new IOException(
+          "%s redirects to %s: expected at most %d redirects, which keep TLS and, with credentials, the host"
+              .formatted(uri, target, MAX_REDIRECT_COUNT));
+    }
+    return sendRequest(target, form, redirectCount + 1);
   }
 }

@@ -55,6 +55,12 @@ public final class TlsContext {
   @GuardedBy("this")
   private List<Object> loadedRevision;
 
+  @GuardedBy("this")
+  private boolean hasReloadFailed;
+
+  @GuardedBy("this")
+  private boolean hasDynamicStores;
+
   private record Contexts(@Nullable SslContext server, SslContext client, KeyMaterial material) {}
 
   /**
@@ -121,27 +127,34 @@ public final class TlsContext {
   /**
    * Reloads if a TLS key or a store's file has changed. On failure the old stores stay in use.
    *
-   * @param isStartUp whether the current stores are only those of the properties file, which can be
-   *     several accepted changes older than the dynamic ones
+   * @param isDynamic whether {@code config} includes the settings in the metadata. The first such
+   *     stores are not compared with the file's, which can be several accepted changes older
    */
-  public synchronized void reloadIfChanged(Config config, boolean isStartUp) {
+  public synchronized void reloadIfChanged(Config config, boolean isDynamic) {
     List<Object> revision = getRevision(config);
-    if (revision.equals(loadedRevision)) {
-      return;
+    if (!revision.equals(loadedRevision)) {
+      loadedRevision = revision;
+      hasReloadFailed = !tryReload(config, isDynamic && !hasDynamicStores);
     }
-    loadedRevision = revision;
+    hasDynamicStores |= isDynamic && !hasReloadFailed;
+  }
+
+  @GuardedBy("this")
+  private boolean tryReload(Config config, boolean isStartUp) {
     try {
       contexts = isStartUp ? load(config) : loadReplacement(config);
       LOG.info(
           "Reloaded the TLS stores of {}; the certificate expires at {}",
           listenerName,
           findCertificateExpiry().orElse(null));
+      return true;
     } catch (ConfigException e) {
       LOG.error("Kept the previous TLS stores of {}: {}", listenerName, e.getMessage());
     } catch (RuntimeException e) {
       // The JDK reports some unusable stores unchecked, and all nodes may get the same file.
       LOG.error("Kept the previous TLS stores of {}", listenerName, e);
     }
+    return false;
   }
 
   /** Returns values that differ whenever loading again could give another result. */

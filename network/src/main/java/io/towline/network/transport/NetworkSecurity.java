@@ -2,7 +2,6 @@ package io.towline.network.transport;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.towline.config.Config;
 import io.towline.config.ConfigException;
 import io.towline.config.NodeSettings.Role;
@@ -48,9 +47,6 @@ final class NetworkSecurity {
   private final Set<Role> outboundRoles = EnumSet.noneOf(Role.class);
   private final Config config;
   private volatile @Nullable Config dynamicConfig;
-
-  @GuardedBy("this")
-  private boolean hasLoadedDynamicConfig;
 
   NetworkSecurity(Config config, Listeners listeners, CredentialStore credentials) {
     this.config = config;
@@ -175,11 +171,9 @@ final class NetworkSecurity {
   /** Reloads each key store and trust store whose settings or file have changed. */
   synchronized void reloadChangedStores() {
     Config latest = dynamicConfig;
-    boolean isStartUp = latest != null && !hasLoadedDynamicConfig;
-    hasLoadedDynamicConfig = latest != null;
     tlsContexts
         .values()
-        .forEach(tls -> tls.reloadIfChanged(latest == null ? config : latest, isStartUp));
+        .forEach(tls -> tls.reloadIfChanged(latest == null ? config : latest, latest != null));
   }
 
   private void loadOutbound(Role peerRole, Setting<SaslMechanism> mechanism) {

@@ -11,6 +11,7 @@ import io.towline.config.ProviderException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -18,11 +19,13 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OAuthEndpointTest {
   private static final Map<String, String> CREDENTIALS =
       Map.of("clientId", "a", "clientSecret", "b");
+  private static final OAuthEndpoint.Form FORM = new OAuthEndpoint.Form("Basic YTpi", "scope=a");
 
   private final HttpServer provider =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -44,6 +47,27 @@ class OAuthEndpointTest {
             new CompletableFuture<Boolean>().completeOnTimeout(true, 6, TimeUnit.SECONDS).join();
             exchange.sendResponseHeaders(200, 0);
             exchange.getResponseBody().write("keys".getBytes(UTF_8));
+          }
+        });
+    // The query of /redirect/STATUS is the location. Without one, it redirects to itself.
+    provider.createContext(
+        "/redirect/",
+        exchange -> {
+          try (exchange) {
+            URI uri = exchange.getRequestURI();
+            exchange
+                .getResponseHeaders()
+                .set("Location", uri.getQuery() == null ? uri.getPath() : uri.getQuery());
+            exchange.sendResponseHeaders(
+                Integer.parseInt(uri.getPath().substring("/redirect/".length())), -1);
+          }
+        });
+    provider.createContext(
+        "/method",
+        exchange -> {
+          try (exchange) {
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write(exchange.getRequestMethod().getBytes(UTF_8));
           }
         });
     provider.start();
@@ -77,6 +101,25 @@ class OAuthEndpointTest {
   @Test
   void waitsForAProviderWithinTheLoginTimeouts() {
     assertThat(createEndpoint(getUrl("/slow")).readText(null).join()).isEqualTo("keys");
+  }
+
+  // journal/bugs/network/N-1150-regressions-of-provider-fixes.md
+  @ParameterizedTest
+  @CsvSource({"301, GET", "302, GET", "303, GET", "307, POST", "308, POST"})
+  void followsARedirect(int status, String expectedMethod) {
+    OAuthEndpoint endpoint = createEndpoint(getUrl("/redirect/%d?/method".formatted(status)));
+
+    assertThat(endpoint.readText(null).join()).isEqualTo("GET");
+    assertThat(endpoint.readText(FORM).join()).isEqualTo(expectedMethod);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "?file:/keys", "?http://localhost:PORT/method"})
+  void refusesALoopAnotherProtocolAndAnotherHostForCredentials(String query) {
+    String port = Integer.toString(provider.getAddress().getPort());
+    OAuthEndpoint endpoint = createEndpoint(getUrl("/redirect/308" + query.replace("PORT", port)));
+
+    assertThatThrownBy(endpoint.readText(FORM)::join).hasMessageContaining("redirects to");
   }
 
   @Test

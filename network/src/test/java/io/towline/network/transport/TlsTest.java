@@ -323,7 +323,7 @@ final class TlsTest {
       assertThatThrownBy(() -> node.network.validate(nodeConfig))
           .isInstanceOf(ConfigException.class)
           .hasMessageContaining(expectedMessage);
-      tls.reloadIfChanged(nodeConfig, /* isStartUp= */ false);
+      tls.reloadIfChanged(nodeConfig, /* isDynamic= */ false);
       assertThat(tls.findCertificateExpiry()).contains(expiry);
     }
   }
@@ -347,6 +347,33 @@ final class TlsTest {
         Thread.sleep(10);
       }
       assertThat(TestNode.getPrincipal(node.createSender())).isEqualTo("User:CN=new");
+    }
+  }
+
+  // journal/bugs/network/N-1150-regressions-of-provider-fixes.md
+  @Test
+  void takesItsFirstDynamicStoresAlsoAfterAFailedAttempt() throws Exception {
+    Map<String, String> file = createConfig("inline", issueCertificate("old", TestNode.HOST));
+    Instant nextExpiry = expiry.plusSeconds(1);
+    Map<String, String> dynamic =
+        createConfig(
+            "inline",
+            new CertificateBuilder()
+                .subject("CN=new")
+                .notAfter(nextExpiry)
+                .buildIssuedBy(authority));
+    var unresolved = new HashMap<>(dynamic);
+    unresolved.put("ssl.keystore.key", "unresolved reference");
+    try (var node = new TestNode(file)) {
+      var tls = new TlsContext(node.createConfig(file), "CONTROLLER", SecurityProtocol.SSL, true);
+
+      for (var values : List.of(unresolved, unresolved, dynamic)) {
+        tls.reloadIfChanged(node.createConfig(values), /* isDynamic= */ true);
+      }
+      assertThat(tls.findCertificateExpiry()).contains(nextExpiry);
+
+      tls.reloadIfChanged(node.createConfig(file), /* isDynamic= */ true);
+      assertThat(tls.findCertificateExpiry()).contains(nextExpiry);
     }
   }
 
