@@ -181,7 +181,9 @@ public final class BrokerServer implements Closeable {
     quotas = new ClientQuotas(config, server, publisher::getImage, quotaCallback);
     activityMeter = core.createActivityMeter(brokerId, MonotonicClock::getMs);
     core.registerApis(quotas);
-    admin.registerApis(quotas, server::getApiVersions, new SuccessorLookup(core.getDataPlane()));
+    var successors = new SuccessorLookup(core.getDataPlane());
+    core.getDataPlane().getReplicas().setConfirmationListener(successors::queryPeers);
+    admin.registerApis(quotas, server::getApiVersions, successors);
     core.getMetadataListeners().forEach(publisher::addListener);
   }
 

@@ -181,6 +181,16 @@ public final class ReplicaLeadership implements LeaderEffects {
     }
   }
 
+  /** Applies another broker's report that this broker does not lead in {@code reportedEpoch}. */
+  public void recordSuccessor(int reportedEpoch) {
+    synchronized (replica) {
+      LeaderRole leader = replica.getLeaderRole();
+      if (leader != null && reportedEpoch > state.getLeaderEpoch()) {
+        leader.recordDeposition();
+      }
+    }
+  }
+
   /** Whether this leader has no lease and failed its last confirmation. */
   public boolean isIsolatedLeader() {
     synchronized (replica) {

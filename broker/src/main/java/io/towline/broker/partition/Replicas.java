@@ -31,6 +31,7 @@ public final class Replicas {
   private final LocalBroker broker;
   private final LeadershipConfirmer confirmer;
   private final Map<PartitionId, PartitionReplica> replicas = new ConcurrentHashMap<>();
+  private volatile Runnable confirmationListener = () -> {};
 
   // The fields below belong to the broker's scheduler.
   private long checkedEndOffset = -1;
@@ -43,6 +44,11 @@ public final class Replicas {
 
   public LeadershipConfirmer getConfirmer() {
     return confirmer;
+  }
+
+  /** Sets what runs on the broker's scheduler after each {@link #confirmConsumedLeaders}. */
+  public void setConfirmationListener(Runnable listener) {
+    confirmationListener = listener;
   }
 
   /**
@@ -70,7 +76,7 @@ public final class Replicas {
                     : replica.getLeadership().isUnconfirmedLeader())
             .collect(Collectors.toCollection(LinkedHashSet::new)),
         broker.getScheduler(),
-        _ -> {});
+        _ -> confirmationListener.run());
   }
 
   /**

@@ -410,7 +410,7 @@ public final class ProduceHandler {
           }
         }
         if (target == null || refusal.error().isRetriable()) {
-          fail(refusal);
+          fail(convertIfIsolated(refusal));
         } else {
           failOnceConfirmed(target, targetEpoch, refusal);
         }
@@ -498,6 +498,19 @@ public final class ProduceHandler {
         countDown();
       }
 
+      /**
+       * An isolated leader may have a successor that it cannot learn of, and a producer does not
+       * refresh its metadata for these errors.
+       */
+      private ApiException convertIfIsolated(ApiException failure) {
+        return (failure.error() == ErrorCode.REQUEST_TIMED_OUT
+                    || failure.error() == ErrorCode.NOT_ENOUGH_REPLICAS)
+                && target != null
+                && target.getLeadership().isIsolatedLeader()
+            ? new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER)
+            : failure;
+      }
+
       /** Delays the response and not the append, which keeps a connection's batches in order. */
       private void completeOnceChecked(ErrorCode error, int batchRecordCount, int batchBytes) {
         DeletedTopicCheck check = deletedTopicCheck;
@@ -518,13 +531,14 @@ public final class ProduceHandler {
 
       private void complete(ErrorCode error, int batchRecordCount, int batchBytes) {
         if (error != ErrorCode.NONE) {
+          ApiException failure = convertIfIsolated(new ApiException(error));
           // The successor may have the batch. A client that assumes otherwise reuses its sequence
           // after an abort, whereas after a timeout it retries until it knows the outcome.
           boolean isAmbiguous =
-              error == ErrorCode.NOT_LEADER_OR_FOLLOWER
+              failure.error() == ErrorCode.NOT_LEADER_OR_FOLLOWER
                   && requireNonNull(received).isTransactional()
                   && producer.client().assumesRedirectedBatchIsUnstored();
-          fail(new ApiException(isAmbiguous ? ErrorCode.REQUEST_TIMED_OUT : error));
+          fail(isAmbiguous ? new ApiException(ErrorCode.REQUEST_TIMED_OUT) : failure);
           return;
         }
         traffic.recordProduce(requireNonNull(target), batchRecordCount, batchBytes);

@@ -19,23 +19,20 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads from the other replicas' brokers who has replaced an isolated leader on this broker. A Java
- * client refreshes its metadata on an open connection, so it may never ask another broker.
- * Thread-safe.
+ * client refreshes its metadata on an open connection, so it may never ask another broker. The
+ * leader redirects its producers once a successor is known. Thread-safe.
  */
 public final class SuccessorLookup {
-  private static final long QUERY_INTERVAL_MS = 500;
   private static final int TIMEOUT_MS = 2_000;
   private static final int TOPIC_ID_VERSION = 10;
 
   private final Replicas replicas;
   private final LocalBroker broker;
   private final PeerClient<MetadataRequest, MetadataResponse> channel;
-  private final AtomicLong nextQueryMs = new AtomicLong(Long.MIN_VALUE);
   private final Set<Integer> pendingBrokerIds = ConcurrentHashMap.newKeySet();
 
   /** The reported state with the highest leader epoch, if that exceeds the image's. */
@@ -56,13 +53,10 @@ public final class SuccessorLookup {
   /**
    * Returns a later state than {@code partition} if another broker has reported one while this
    * broker was its isolated leader, or else null. It holds until the image has its leader epoch, so
-   * that no client sees that epoch decrease. It does not wait: queries serve the next request.
+   * that no client sees that epoch decrease. It sends no query.
    */
   public MetadataResponse.@Nullable Partition findSuccessor(
       Uuid topicId, int index, Partition partition) {
-    if (partition.leader() == broker.getId()) {
-      queryIfIsolated(topicId, index);
-    }
     if (successors.isEmpty()) {
       return null;
     }
@@ -75,22 +69,11 @@ public final class SuccessorLookup {
     return successor;
   }
 
-  private void queryIfIsolated(Uuid topicId, int index) {
-    long nowMs = broker.getScheduler().getNowMs();
-    if (broker.getLease().isValid(nowMs)) {
+  /** Asks about each isolated leader. Call it after their periodic confirmation. */
+  public void queryPeers() {
+    if (broker.getLease().isValid(broker.getScheduler().getNowMs())) {
       return;
     }
-    PartitionReplica replica = replicas.find(new PartitionId(topicId, index));
-    long queryMs = nextQueryMs.get();
-    if (replica != null
-        && replica.getLeadership().isIsolatedLeader()
-        && nowMs >= queryMs
-        && nextQueryMs.compareAndSet(queryMs, nowMs + QUERY_INTERVAL_MS)) {
-      broker.getScheduler().execute(this::queryPeers);
-    }
-  }
-
-  private void queryPeers() {
     successors.entrySet().removeIf(entry -> !isLater(entry.getKey(), entry.getValue()));
     MetadataImage image = broker.getImage();
     var namesByBrokerId = new TreeMap<Integer, Set<String>>();
@@ -135,6 +118,10 @@ public final class SuccessorLookup {
             id,
             reported,
             (known, next) -> next.leaderEpoch() >= known.leaderEpoch() ? next : known);
+        PartitionReplica replica = replicas.find(id);
+        if (replica != null && reported.leaderId() != broker.getId()) {
+          replica.getLeadership().recordSuccessor(reported.leaderEpoch());
+        }
       }
     }
   }

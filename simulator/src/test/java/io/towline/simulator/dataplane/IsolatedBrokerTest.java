@@ -8,6 +8,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Producers continue while one broker is cut off from the other nodes. */
 class IsolatedBrokerTest {
@@ -29,29 +30,51 @@ class IsolatedBrokerTest {
     assertThat(cluster.awaitError(write)).isEqualTo(ErrorCode.NONE);
   }
 
-  // journal/bugs/replication/R-062-isolated-leader-names-itself.md
-  @Test
-  void redirectsAProducerWhoseRequestPrecededTheIsolation() {
-    ScriptedBroker leader = cluster.getBroker(1);
-    leader.isIsolated = true;
-    cluster.controller.isUnreachable = true;
-    var waiting = leader.produce(-1, Batches.createBatch("b"));
-    leader.getPlane().getReplicas().getBroker().getLease().invalidate();
+  // journal/bugs/replication/R-1140-redirect-without-successor.md
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 1})
+  void isolatedLeaderWithoutASuccessorFailsNoAppendBeforeItsTimeout(int acks) {
+    ScriptedBroker leader = isolateLeader();
+    var earlier = leader.produce(acks, Batches.createBatch("b"));
     cluster.runFor(4_000);
     assertThat(leader.getReplica(0).getLeadership().isIsolatedLeader()).isTrue();
+    var later = leader.produce(acks, Batches.createBatch("c"));
+    cluster.runFor(1_000);
+    assertThat(earlier).isNotDone();
+    assertThat(later).isNotDone();
+
+    leader.isIsolated = false;
+    cluster.runFor(4_000);
+
+    assertThat(cluster.awaitError(earlier)).isEqualTo(ErrorCode.NONE);
+    assertThat(cluster.awaitError(later)).isEqualTo(ErrorCode.NONE);
+  }
+
+  // journal/bugs/replication/R-062-isolated-leader-names-itself.md
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 1})
+  void redirectsPendingAndNewAppendsOnceASuccessorIsKnown(int acks) throws IOException {
+    ScriptedBroker leader = isolateLeader();
+    var waiting = leader.produce(acks, Batches.createBatch("b"));
+    cluster.runFor(4_000);
+
+    leader.getReplica(0).getLeadership().recordSuccessor(cluster.getPartition().leaderEpoch() + 1);
+    var refused = leader.produce(acks, Batches.createBatch("c"));
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+
     assertThat(waiting).isDone();
     assertThat(cluster.awaitError(waiting)).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+    assertThat(cluster.awaitError(refused)).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+    assertThat(leader.readLog()).containsExactly("a", "b");
   }
 
   @Test
   void leaderWithoutALeaseOrAConfirmationRedirectsProducers() {
-    ScriptedBroker leader = cluster.getBroker(1);
-    leader.isIsolated = true;
-    cluster.controller.isUnreachable = true;
-    leader.getPlane().getReplicas().getBroker().getLease().invalidate();
+    ScriptedBroker leader = isolateLeader();
     cluster.runFor(4_000);
-    assertThat(cluster.awaitError(leader.produce(-1, Batches.createBatch("b"))))
-        .isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+    var write = leader.produce(-1, Batches.createBatch("b"));
+    cluster.runFor(ScriptedCluster.PRODUCE_TIMEOUT_MS);
+    assertThat(cluster.awaitError(write)).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
 
     leader.isIsolated = false;
     cluster.runFor(4_000);
@@ -76,5 +99,13 @@ class IsolatedBrokerTest {
 
     assertThat(cluster.awaitError(leader.produce(acks, Batches.createBatch("b"))))
         .isEqualTo(expected);
+  }
+
+  private ScriptedBroker isolateLeader() {
+    ScriptedBroker leader = cluster.getBroker(1);
+    leader.isIsolated = true;
+    cluster.controller.isUnreachable = true;
+    leader.getPlane().getReplicas().getBroker().getLease().invalidate();
+    return leader;
   }
 }

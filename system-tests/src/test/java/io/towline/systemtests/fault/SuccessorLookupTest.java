@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.ApiKey;
+import io.towline.protocol.ErrorCode;
+import io.towline.protocol.Records;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.client.MetadataRequest;
+import io.towline.protocol.message.data.ProduceRequest;
+import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.testkit.Cluster;
 import io.towline.testkit.ClusterBuilder;
 import io.towline.testkit.Distribution;
@@ -14,6 +18,7 @@ import io.towline.testkit.Waits;
 import io.towline.testkit.WireConnection;
 import io.towline.testkit.fault.ProxyNetwork;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
@@ -51,6 +56,7 @@ class SuccessorLookupTest {
                 Optional.empty()));
         cluster.waitUntil("a successor in Metadata", () -> fetchLeaderId(former) > former.getId());
 
+        assertThat(produceWithoutTimeout(former)).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
         assertThat(producer.send(new ProducerRecord<>(TOPIC, "second")).get().offset()).isOne();
       }
     }
@@ -128,6 +134,21 @@ class SuccessorLookupTest {
     cluster.waitUntilServing();
     var topic = new NewTopic(TOPIC, Map.of(0, List.of(101, 102, 103)));
     cluster.createTopics(topic);
+  }
+
+  private static ErrorCode produceWithoutTimeout(Node broker) throws IOException {
+    ByteBuffer batch =
+        new RecordBatchBuilder()
+            .append(System.currentTimeMillis(), null, ByteBuffer.allocate(1))
+            .build(0, -1);
+    var topic =
+        new ProduceRequest.Topic(
+            TOPIC, Uuid.ZERO, List.of(new ProduceRequest.Partition(0, new Records.Memory(batch))));
+    var request = new ProduceRequest(null, (short) -1, Integer.MAX_VALUE, List.of(topic));
+    try (var connection = new WireConnection(broker)) {
+      var response = connection.send(request, 12).responses().getFirst();
+      return ErrorCode.forCode(response.partitionResponses().getFirst().errorCode());
+    }
   }
 
   private static int fetchLeaderId(Node broker) throws IOException {

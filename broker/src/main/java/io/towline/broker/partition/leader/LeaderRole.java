@@ -48,6 +48,9 @@ public final class LeaderRole {
   private final LeaderAppender appender;
   private MatchedEpoch matchedEpoch;
 
+  /** Whether the controller or another broker has reported the end of this leadership. */
+  private boolean isDeposed;
+
   public LeaderRole(
       ReplicaState replica, LocalBroker broker, ReplicaWaiters waiters, LeaderEffects effects) {
     this.replica = replica;
@@ -311,13 +314,21 @@ public final class LeaderRole {
       leadership.isUnconfirmed = !isConfirmed;
       replica.notifyWatchers(ReplicaWatcher.Change.STATE);
     }
-    redirectIfIsolated(/* waitsForReplicas= */ true);
-    redirectIfIsolated(/* waitsForReplicas= */ false);
+    if (isDeposed || result == CheckResult.REFUTED) {
+      recordDeposition();
+    }
+  }
+
+  /** Notes that this leadership has ended, although the broker's metadata still has it. */
+  public void recordDeposition() {
+    isDeposed = true;
+    redirectPendingAppends(/* waitsForReplicas= */ true);
+    redirectPendingAppends(/* waitsForReplicas= */ false);
   }
 
   /** A waiting append gets the error that a new one would, in place of its timeout. */
-  private void redirectIfIsolated(boolean waitsForReplicas) {
-    if (isIsolated(waitsForReplicas)) {
+  private void redirectPendingAppends(boolean waitsForReplicas) {
+    if (redirectsAppends(waitsForReplicas)) {
       waiters.redirectAppends(waitsForReplicas);
     }
   }
@@ -355,18 +366,24 @@ public final class LeaderRole {
         || (leadership.hasServedProducer && !hasLease());
   }
 
-  /** A producer refreshes its metadata for this error, but not for a timeout. */
   private void requireClusterContact(boolean waitsForReplicas) {
     leadership.hasServedProducer = true;
-    if (isIsolated(waitsForReplicas)) {
+    if (redirectsAppends(waitsForReplicas)) {
       throw new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
     }
   }
 
   /**
-   * Whether clients must look for a successor. A silent replica outside the ISR is no reason to
-   * refuse a write that can otherwise succeed. A refusal makes kafkajs lose records, so an exempt
-   * broker waits for its fence.
+   * Isolation alone fails no append: it may still commit, and a client's retry can lose or
+   * duplicate records.
+   */
+  private boolean redirectsAppends(boolean waitsForReplicas) {
+    return isDeposed && isIsolated(waitsForReplicas);
+  }
+
+  /**
+   * Whether a successor may exist. A silent replica outside the ISR does not count for a write that
+   * can otherwise succeed, and an exempt broker has no successor before its fence.
    */
   public boolean isIsolated(boolean waitsForReplicas) {
     boolean isRefused =
