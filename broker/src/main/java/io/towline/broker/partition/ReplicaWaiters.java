@@ -2,6 +2,7 @@ package io.towline.broker.partition;
 
 import io.towline.config.concurrent.Scheduler;
 import io.towline.protocol.ErrorCode;
+import java.lang.ref.WeakReference;
 import java.util.concurrent.Executor;
 
 /** What waits for one replica's records to become durable or committed. Its lock guards this. */
@@ -10,11 +11,21 @@ public final class ReplicaWaiters {
   private final LocalBroker broker;
   private final OffsetWaiters durabilityWaiters = new OffsetWaiters();
   private final OffsetWaiters commitWaiters = new OffsetWaiters();
-  private final DeadlineTimer timer = new DeadlineTimer(this::expireWaiters);
+  private final DeadlineTimer timer = createTimer(new WeakReference<>(this));
 
   ReplicaWaiters(PartitionReplica lock, LocalBroker broker) {
     this.lock = lock;
     this.broker = broker;
+  }
+
+  /** The timer must not keep a removed replica reachable until a producer's request timeout. */
+  private static DeadlineTimer createTimer(WeakReference<ReplicaWaiters> reference) {
+    return new DeadlineTimer(() -> {
+      ReplicaWaiters waiters = reference.get();
+      if (waiters != null) {
+        waiters.expireWaiters();
+      }
+    });
   }
 
   /** Answers {@code request} once its watermark reaches {@code endOffset}, or at its timeout. */

@@ -85,7 +85,7 @@ final class FailoverRequests {
 
   /** The most recently active partition is last. */
   @GuardedBy("this")
-  private final BoundedMap<PartitionId, ActivePartition> partitions =
+  private final BoundedMap<FollowedPartition, ActivePartition> partitions =
       new BoundedMap<>(MAX_ACTIVE_PARTITION_COUNT);
 
   @GuardedBy("this")
@@ -105,8 +105,12 @@ final class FailoverRequests {
   /** Notes that {@code partition} has got records. Any thread may call {@code lastResponseMs}. */
   synchronized void recordActivity(
       FollowedPartition partition, LongSupplier lastResponseMs, long nowMs) {
-    partitions.putAndEvict(
-        partition.getId(), new ActivePartition(partition, lastResponseMs, nowMs));
+    partitions.putAndEvict(partition, new ActivePartition(partition, lastResponseMs, nowMs));
+  }
+
+  /** Drops the reference to a removed {@code partition}, and so to its log and producer state. */
+  synchronized void removePartition(FollowedPartition partition) {
+    partitions.remove(partition);
   }
 
   /** Requests the failover of the most recently active partitions whose leader may be silent. */

@@ -141,6 +141,7 @@ final class LeaderFetcher implements ResponseApplier.Listener {
     FollowedPartition entry = entries.remove(id);
     if (entry != null) {
       entry.isRemoved = true;
+      failoverRequests.removePartition(entry);
       leaveSession(entry);
     }
   }
