@@ -18,7 +18,7 @@ class TowlineAdmissionTest {
 
   /** A request has 1,000 records. The allowance is 3,000 records. */
   @ParameterizedTest
-  @CsvSource({"15, 20", "30, 3", "80, 3"})
+  @CsvSource({"16, 20", "17, 3", "80, 3"})
   void onlyTheSlowestTenthOfTheBrokersIsIgnored(int slowBrokerCount, int expectedRequestCount) {
     var random = new SplittableRandom(1);
     for (int brokerId = 0; brokerId < BROKER_COUNT; brokerId++) {

@@ -16,7 +16,6 @@ import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.HttpsURLConnection;
@@ -159,6 +158,12 @@ final class OAuthEndpoint {
     }
   }
 
+  static boolean isRedirectSafe(URL source, URL target, boolean hasCredentials) {
+    return (target.getProtocol().equals("https")
+            || target.getProtocol().equals(source.getProtocol()))
+        && (!hasCredentials || target.getHost().equalsIgnoreCase(source.getHost()));
+  }
+
   private static boolean keepsMethod(int status) {
     return status == TEMPORARY_REDIRECT || status == PERMANENT_REDIRECT;
   }
@@ -166,9 +171,7 @@ final class OAuthEndpoint {
   private String followRedirect(URL source, String location, @Nullable Form form, int redirectCount)
       throws IOException {
     URL target = URI.create(source.toString()).resolve(location).toURL();
-    if (redirectCount == MAX_REDIRECT_COUNT
-        || !Set.of("https", source.getProtocol()).contains(target.getProtocol())
-        || (form != null && !target.getHost().equalsIgnoreCase(source.getHost()))) {
+    if (redirectCount == MAX_REDIRECT_COUNT || !isRedirectSafe(source, target, form != null)) {
       throw new IOException(
           "%s redirects to %s: expected at most %d redirects, which keep TLS and, with credentials, the host"
               .formatted(uri, target, MAX_REDIRECT_COUNT));

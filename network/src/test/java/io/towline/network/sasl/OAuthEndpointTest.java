@@ -122,6 +122,18 @@ class OAuthEndpointTest {
     assertThatThrownBy(endpoint.readText(FORM)::join).hasMessageContaining("redirects to");
   }
 
+  @ParameterizedTest
+  @CsvSource({"https, https, true", "http, https, true", "https, http, false"})
+  void permitsOnlyRedirectsThatKeepTls(String source, String target, boolean isExpected)
+      throws IOException {
+    assertThat(
+            OAuthEndpoint.isRedirectSafe(
+                URI.create(source + "://localhost/a").toURL(),
+                URI.create(target + "://localhost/b").toURL(),
+                /* hasCredentials= */ true))
+        .isEqualTo(isExpected);
+  }
+
   @Test
   void endsAPendingReadWhenItCloses() {
     OAuthEndpoint endpoint = createEndpoint(getUrl("/pending"));
