@@ -28,6 +28,7 @@
 - **Open:** A stock or 0.2.0 leader acknowledges `acks=1` until it applies the record that deposes it, and then serves no follower. No request
   makes it stop earlier, so no controller can find a moment at which a successor has every record.
   `KnownMixedClusterBugsTest.removalOfALeaderWithoutTheHandoverFeatureKeepsItsBacklog` is expected to fail.
-- **Fifth fix:** If an original replica failed before the handover, a repeated cancellation cancelled the leader's removal, because its metadata equaled that of a
-  requested removal. A cancellation now lists the leader first, and a requested removal still lists it last, so nothing more is stored
-  (`ReassignmentTest.repeatedCancellationAfterAnOriginalReplicaHasFailedKeepsTheFirst`, `.cancelsARequestedRemovalOfTheLeaderAfterAReplicaHasFailed`).
+- **Open:** If an original replica fails before the handover, a repeated cancellation cancels the leader's removal, and the partition keeps that
+  replica too. Its metadata equals that of a requested removal of the leader, whose cancellation must succeed. No record is lost. A mark in the order of the replicas
+  was undone ([M-1141](../migration/M-1141-inherited-removal-cannot-be-cancelled.md)).
+  `ReassignmentTest.repeatedCancellationAfterAnOriginalReplicaHasFailedKeepsTheFirst` is expected to fail.

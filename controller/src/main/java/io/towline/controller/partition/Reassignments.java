@@ -90,14 +90,8 @@ public record Reassignments(ElectionRules rules, AutomaticMinIsr automaticMinIsr
     if (!partition.isReassigning()) {
       throw new ApiException(ErrorCode.NO_REASSIGNMENT_IN_PROGRESS);
     }
-    if (isBeingCancelled(partition)) {
-      throw new ApiException(
-          ErrorCode.NO_REASSIGNMENT_IN_PROGRESS,
-          "The reassignment is cancelled, and replica %d leaves once all others are in sync."
-              .formatted(partition.replicas()[0]));
-    }
     if (awaitsOnlyHandover(partition)) {
-      // Release 0.4.0 does not mark a cancellation, which a repeated one would otherwise revert.
+      // Otherwise a repeated cancellation would revert the first one and keep the added leader.
       throw new ApiException(
           ErrorCode.NO_REASSIGNMENT_IN_PROGRESS,
           "The target replicas are in sync, and leader %d is completing the reassignment."
@@ -129,7 +123,7 @@ public record Reassignments(ElectionRules rules, AutomaticMinIsr automaticMinIsr
             changes,
             entry,
             new PartitionEvent.Assign(
-                ReplicaLists.union(leaderIds, replicas),
+                ReplicaLists.union(replicas, leaderIds),
                 BrokerIds.NONE,
                 leaderIds,
                 ReplicaLists.union(isr, leaderIds),
@@ -148,14 +142,6 @@ public record Reassignments(ElectionRules rules, AutomaticMinIsr automaticMinIsr
         entry,
         new PartitionEvent.Assign(
             replicas, BrokerIds.NONE, BrokerIds.NONE, isr, Election.CONFIGURED));
-  }
-
-  /**
-   * A cancellation lists the added leader first, and a requested removal lists its replica last.
-   */
-  private static boolean isBeingCancelled(Partition partition) {
-    return partition.addingReplicas().length == 0
-        && Arrays.equals(partition.removingReplicas(), new int[] {partition.replicas()[0]});
   }
 
   /** Returns whether only the leader's removal remains, which stock would have completed. */

@@ -2,6 +2,7 @@ package io.towline.controller.partition;
 
 import static io.towline.controller.ControllerFixture.getDirectoryId;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.controller.ControllerFixture;
 import io.towline.metadata.ConfigResource;
@@ -255,7 +256,7 @@ class ReassignmentTest {
     controller.electLeader(0, "a");
     assertThat(send(true, null)).isEqualTo(ErrorCode.NONE);
     // A stock successor never completes while a replica is both adding and removing.
-    String expectedState = "replicas=[4, 3, 1, 2] adding=[] removing=[4] leader=4";
+    String expectedState = "replicas=[3, 1, 2, 4] adding=[] removing=[4] leader=4";
     assertThat(describePartition()).isEqualTo(expectedState);
     assertThat(send(true, null)).isEqualTo(ErrorCode.NO_REASSIGNMENT_IN_PROGRESS);
     assertThat(describePartition()).isEqualTo(expectedState);
@@ -264,6 +265,7 @@ class ReassignmentTest {
     assertThat(describePartition()).isEqualTo("replicas=[3, 1, 2] adding=[] removing=[] leader=3");
   }
 
+  // Expected to fail: journal/bugs/replication/R-009-acks-one-backlog.md
   @Test
   void repeatedCancellationAfterAnOriginalReplicaHasFailedKeepsTheFirst() {
     registerHandover(4);
@@ -273,8 +275,28 @@ class ReassignmentTest {
     assertThat(send(true, null)).isEqualTo(ErrorCode.NONE);
     controller.killBrokers(1);
 
-    assertThat(send(true, null)).isEqualTo(ErrorCode.NO_REASSIGNMENT_IN_PROGRESS);
-    assertThat(controller.getPartition("a").removingReplicas()).containsExactly(4);
+    send(true, null);
+    int[] removingIds = controller.getPartition("a").removingReplicas();
+
+    assertThatThrownBy(() -> assertThat(removingIds).containsExactly(4))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  // journal/bugs/migration/M-1141-inherited-removal-cannot-be-cancelled.md
+  @Test
+  void cancelsAnInheritedRemovalOfTheFirstReplica() {
+    registerHandover(1);
+    controller.killBrokers(3);
+    // Stock's state after the targets [2, 3] and [1, 2, 3].
+    controller.startNewEpoch(
+        new PartitionChangeRecordBuilder()
+            .setTopicId(controller.getTopic("a").id())
+            .setPartitionId(0)
+            .setRemovingReplicas(new int[] {1})
+            .build());
+
+    assertThat(send(true, null)).isEqualTo(ErrorCode.NONE);
+    assertThat(describePartition()).isEqualTo("replicas=[1, 2, 3] adding=[] removing=[] leader=1");
   }
 
   @Test
