@@ -2,6 +2,7 @@ package io.towline.network.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
 import io.towline.config.resource.MemoryOwner;
 import io.towline.config.resource.MemoryPool;
 import io.towline.config.resource.ResourceBudget;
@@ -94,6 +95,24 @@ final class TrafficClassTest {
             .sendResponse(new DescribeConfigsResponse(0, Collections.nCopies(1_000, result)));
 
         assertThat(client.isClosedByServer()).isFalse();
+      }
+    }
+  }
+
+  /** N-1142: the encoding on the shared event loop stayed reserved during the second one. */
+  @Test
+  void reservesAResponseOnceIfItMovesToABulkEventLoop() throws Exception {
+    int bodyBytes = 2_000_000;
+    try (var node = new TestNode(Map.of())) {
+      var exchanges = node.collectExchanges(MetadataRequest.class);
+      node.start();
+      node.network.resources().getPool(MemoryOwner.CLIENT_TRAFFIC).setLimitBytes(3_000_000);
+      try (var client = new RawClient(node.port)) {
+        client.write(RawClient.encode(createMetadataRequest(1), 1, 0));
+
+        exchanges.take().sendEncodedResponse(Unpooled.wrappedBuffer(new byte[bodyBytes]));
+
+        assertThat(client.readFrame().remaining()).isEqualTo(Integer.BYTES + bodyBytes);
       }
     }
   }

@@ -24,6 +24,7 @@ final class CodecMeter implements MemoryMeter {
   private final LoopAssignment loops;
   private final int maxInlineBytes;
   private long workBytes;
+  private long reservedBytes;
 
   CodecMeter(MemoryMeter reservation, LoopAssignment loops, int maxInlineBytes) {
     this.maxInlineBytes = maxInlineBytes;
@@ -34,7 +35,13 @@ final class CodecMeter implements MemoryMeter {
   @Override
   public void reserve(long sizeBytes) {
     reservation.reserve(sizeBytes);
+    reservedBytes += sizeBytes;
     countWork(sizeBytes);
+  }
+
+  /** Returns the sum of all reservations, including one that has thrown BulkWorkException. */
+  long getReservedBytes() {
+    return reservedBytes;
   }
 
   /** Counts the work on {@code sizeBytes} that are already reserved. */

@@ -169,9 +169,12 @@ final class DirectExchange<Q extends Request<R>, R extends Response> extends Rec
     if (response != null || encodedResponse != null) {
       // An event loop encodes one response at a time, whose bytes count in place of its objects.
       long waitingBytes = memory.releaseResponse();
+      var meter =
+          new CodecMeter(memory, connection.getLoops(), CodecMeter.MAX_INLINE_RESPONSE_BYTES);
       try {
-        queuedBytes = writeFrame(output);
+        queuedBytes = writeFrame(output, meter);
       } catch (CodecMeter.BulkWorkException e) {
+        memory.release(meter.getReservedBytes());
         memory.reserveResponse(waitingBytes);
         throw e;
       }
@@ -203,8 +206,7 @@ final class DirectExchange<Q extends Request<R>, R extends Response> extends Rec
     }
   }
 
-  private long writeFrame(FrameWriter output) {
-    var meter = new CodecMeter(memory, connection.getLoops(), CodecMeter.MAX_INLINE_RESPONSE_BYTES);
+  private long writeFrame(FrameWriter output, CodecMeter meter) {
     Consumer<WireWriter> content = writer -> writeResponse(writer, response);
     ResponseBuffers buffers = memory.findBuffers();
     if (buffers == null) {
