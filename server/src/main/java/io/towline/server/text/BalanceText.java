@@ -25,6 +25,8 @@ public final class BalanceText {
   private static final int MAX_BROKER_COUNT = 20;
   private static final int MAX_MOVE_COUNT = 10;
   private static final int BAR_WIDTH = 16;
+  private static final String VOLUME_REMEDY =
+      " A replica must fit on each volume of its new broker, so add a small or full directory to cordoned.log.dirs.";
 
   private BalanceText() {}
 
@@ -110,11 +112,14 @@ public final class BalanceText {
                     + formatCount(count, reason == MoveReason.DISK ? "broker" : "partition")
                     + switch (reason) {
                       case REBUILD ->
-                          " cannot be rebuilt. Start the absent broker, or add one to its rack.";
+                          " cannot be rebuilt. Start the absent broker, or add one to its rack."
+                              + VOLUME_REMEDY;
                       case REPLICATION_FACTOR ->
-                          " cannot get the replication factor. Each needs a leader, and enough running brokers with free space.";
+                          " cannot get the replication factor. Each needs a leader, and enough running brokers with free space."
+                              + VOLUME_REMEDY;
                       case DRAIN ->
-                          " cannot be drained. Each needs a leader, its other replicas in sync, and another running broker with free space that keeps it in as many racks.";
+                          " cannot be drained. Each needs a leader, its other replicas in sync, and another running broker with free space that keeps it in as many racks."
+                              + VOLUME_REMEDY;
                       case DISK ->
                           " cannot free disk space. Add a broker or a disk, or shorten the retention.";
                       case RACK -> " cannot be spread over more racks. Start or add brokers there.";

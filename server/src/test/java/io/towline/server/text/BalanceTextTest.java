@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class BalanceTextTest {
   @Test
@@ -62,6 +64,15 @@ class BalanceTextTest {
     assertThat(lines).hasSizeLessThan(30);
     assertThat(String.join("\n", lines))
         .contains("1 partition cannot be drained", "3       draining", "999 B", "980 more");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DRAIN", "REBUILD", "REPLICATION_FACTOR"})
+  void namesTheRemedyForAVolumeThatBlocksACopy(MoveReason reason) {
+    assertThat(BalanceText.formatBlocked(Map.of(reason, 1)))
+        .singleElement()
+        .asString()
+        .contains("cordoned.log.dirs");
   }
 
   @Test
