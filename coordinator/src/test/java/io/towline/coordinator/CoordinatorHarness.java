@@ -74,6 +74,7 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
   boolean isBelowMinIsr;
   boolean isLoadStalled;
   int loadCount;
+  long heapBytes = Long.MAX_VALUE;
   long maxBatchBytes = Integer.MAX_VALUE;
 
   /** The number of committed metadata records that the image lacks. */
@@ -426,6 +427,11 @@ final class CoordinatorHarness implements CoordinatorEnvironment, CoordinatorLog
     controllerClockErrorMs += deltaMs;
     stepMs = deltaMs;
     stepTimeMs = nowMs;
+  }
+
+  @Override
+  public long getHeapBytes() {
+    return heapBytes;
   }
 
   @Override

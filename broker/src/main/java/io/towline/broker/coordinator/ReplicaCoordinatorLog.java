@@ -43,7 +43,13 @@ record ReplicaCoordinatorLog(
     }
     // Only the coordinator appends, so the end does not move.
     long endOffset = isBelowMinIsr() ? view.highWatermark() : view.log().getEndOffset();
-    loader.execute(() -> readRecords(view, endOffset, callback));
+    if (view.highWatermark() < endOffset) {
+      // Another failover could still remove these records. The wait precedes the read, since the
+      // records of all waiting partitions would be in memory together, and uncounted.
+      scheduler.schedule(() -> load(callback), POLL_INTERVAL_MS);
+    } else {
+      loader.execute(() -> readRecords(view, endOffset, callback));
+    }
   }
 
   @Override
@@ -107,11 +113,10 @@ record ReplicaCoordinatorLog(
       return;
     }
 
-    scheduler.execute(() -> awaitCommit(log, endOffset, records, callback));
+    scheduler.execute(() -> completeLoad(log, endOffset, records, callback));
   }
 
-  /** A new leader's log may end in records that another failover could still remove. */
-  private void awaitCommit(
+  private void completeLoad(
       PartitionLog log, long endOffset, LatestRecords records, Consumer<Contents> callback) {
     LeaderView view = findView();
     if (view == null) {
@@ -120,12 +125,8 @@ record ReplicaCoordinatorLog(
     if (view.log() != log) {
       // The replica moved to another directory, which emptied the log that was being read.
       load(callback);
-    } else if (view.highWatermark() >= endOffset) {
-      callback.accept(new Contents(records, endOffset == log.getEndOffset()));
-    } else if (isBelowMinIsr()) {
-      load(callback);
     } else {
-      scheduler.schedule(() -> awaitCommit(log, endOffset, records, callback), POLL_INTERVAL_MS);
+      callback.accept(new Contents(records, endOffset == log.getEndOffset()));
     }
   }
 

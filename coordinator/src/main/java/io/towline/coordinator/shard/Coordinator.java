@@ -1,9 +1,11 @@
 package io.towline.coordinator.shard;
 
 import io.towline.config.Config;
+import io.towline.config.NodeSettings;
 import io.towline.config.Setting;
 import io.towline.config.resource.MemoryPool;
 import io.towline.coordinator.record.LatestRecords;
+import io.towline.metadata.Partition;
 import io.towline.metadata.Topic;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
@@ -39,6 +41,7 @@ public class Coordinator<S extends Shard> {
   private static final long HOLD_MS = 1_000;
 
   private static final long RELOAD_DELAY_MS = 500;
+  private static final long MEMORY_RETRY_DELAY_MS = 2_000;
   private static final long LOAD_WAIT_MS = 1_000;
   private static final long LOAD_POLL_INTERVAL_MS = 50;
 
@@ -56,6 +59,8 @@ public class Coordinator<S extends Shard> {
 
     /** The keys that a read-only runtime may know in an outdated state. */
     Set<String> uncertainKeys = Set.of();
+
+    boolean hasLoggedDeferral;
 
     LedPartition(CoordinatorLog log, RequestOrder order) {
       this.order = order;
@@ -85,7 +90,12 @@ public class Coordinator<S extends Shard> {
     backgroundTasks = new BackgroundTasks(environment);
     memory =
         new StateMemory(
-            config, memoryLimit, pool, environment, () -> sumRuntimes(ShardRuntime::estimateBytes));
+            config,
+            memoryLimit,
+            pool,
+            environment,
+            () -> sumRuntimes(ShardRuntime::estimateBytes),
+            this::computeLedFraction);
   }
 
   /** Returns the partition of {@code key}, as stock brokers and clients compute it. */
@@ -346,13 +356,54 @@ public class Coordinator<S extends Shard> {
         .sum();
   }
 
-  private void loadPartition(int partitionIndex, LedPartition partition) {
+  /**
+   * Returns the led fraction of the partitions that this broker stores. It is at least that of
+   * balanced leaderships, so that a returning broker admits what it will admit later.
+   */
+  private double computeLedFraction() {
+    Topic topic = environment.getMetadata().getTopic(topicName);
+    int brokerId = config.get(NodeSettings.NODE_ID);
+    int storedCount = 0;
+    int replicaCount = 0;
+    for (int index = 0; topic != null && index < topic.partitionCount(); index++) {
+      Partition partition = topic.getPartition(index);
+      if (partition != null && partition.hasReplica(brokerId)) {
+        storedCount++;
+        replicaCount += partition.replicas().length;
+      }
+    }
+    return storedCount <= partitions.size()
+        ? 1
+        : Math.max((double) partitions.size() / storedCount, (double) storedCount / replicaCount);
+  }
+
+  /** Returns whether the load may proceed, and schedules another one if only memory is lacking. */
+  private boolean admitLoad(int partitionIndex, LedPartition partition) {
     if (partitions.get(partitionIndex) != partition) {
+      return false;
+    }
+    if (memory.canLoadPartition()) {
+      return true;
+    }
+    if (!partition.hasLoggedDeferral) {
+      partition.hasLoggedDeferral = true;
+      LOG.error(
+          "The coordinator of {}-{} is unavailable: the loaded state exceeds half of heapBytes={}. Move leaderships of that topic to other brokers, or raise the heap",
+          topicName,
+          partitionIndex,
+          environment.getHeapBytes());
+    }
+    environment.schedule(() -> loadPartition(partitionIndex, partition), MEMORY_RETRY_DELAY_MS);
+    return false;
+  }
+
+  private void loadPartition(int partitionIndex, LedPartition partition) {
+    if (!admitLoad(partitionIndex, partition)) {
       return;
     }
     partition.order.recordLoadStart(environment.getNowMs());
     partition.log.load(contents -> {
-      if (partitions.get(partitionIndex) != partition) {
+      if (!admitLoad(partitionIndex, partition)) {
         return;
       }
       partition.uncertainKeys = contents.records().getUncertainNames();
@@ -369,6 +420,7 @@ public class Coordinator<S extends Shard> {
                 partition.order,
                 () -> sumRuntimes(ShardRuntime::getUncommittedBytes),
                 reason -> reloadPartition(partitionIndex, partition, reason));
+        memory.recordLoad(partition.runtime.estimateBytes());
       } catch (MalformedInputException e) {
         // Serving without a record could return an older offset, or revive a fenced producer.
         LOG.error(
@@ -382,6 +434,9 @@ public class Coordinator<S extends Shard> {
 
   private void reloadPartition(int partitionIndex, LedPartition partition, String reason) {
     LOG.info("Reloading the coordinator of {}-{}: {}", topicName, partitionIndex, reason);
+    if (partition.runtime != null) {
+      memory.release(partition.runtime.estimateBytes());
+    }
     partition.runtime = null;
     environment.schedule(() -> loadPartition(partitionIndex, partition), RELOAD_DELAY_MS);
   }
@@ -390,6 +445,7 @@ public class Coordinator<S extends Shard> {
     LedPartition partition = partitions.remove(partitionIndex);
     memory.scheduleMeasurement();
     if (partition != null && partition.runtime != null) {
+      memory.release(partition.runtime.estimateBytes());
       partition.runtime.close(ErrorCode.NOT_COORDINATOR);
     }
   }

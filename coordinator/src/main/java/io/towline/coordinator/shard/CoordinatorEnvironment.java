@@ -11,4 +11,8 @@ public interface CoordinatorEnvironment extends Scheduler {
   RandomGenerator getRandom();
 
   MetadataView getMetadata();
+
+  default long getHeapBytes() {
+    return Runtime.getRuntime().maxMemory();
+  }
 }

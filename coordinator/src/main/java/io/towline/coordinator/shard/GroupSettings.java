@@ -37,7 +37,7 @@ public final class GroupSettings {
           "towline.group.memory.bytes",
           null,
           1,
-          "The estimated memory of a broker's groups and offsets at which new groups, members and offsets of non-members are refused. Existing members' subscriptions and assignments may grow up to twice this. Default: an eighth of the heap.");
+          "The estimated memory of a broker's groups and offsets at which new groups, members and offsets of non-members are refused. Existing members' subscriptions and assignments may grow up to twice this. A broker that leads a third of the partitions that it stores admits three quarters of this, and growth up to this. Default: an eighth of the heap.");
   public static final Setting<List<Assignor>> ASSIGNORS =
       Setting.defineList(
               "group.consumer.assignors",

@@ -21,7 +21,7 @@ public final class TransactionSettings {
           "towline.transaction.memory.bytes",
           null,
           1,
-          "The estimated memory of a broker's transactional ids at which new ids are refused. Existing ids may add partitions up to twice this. Default: 1/40 of the heap.");
+          "The estimated memory of a broker's transactional ids at which new ids are refused. Existing ids may add partitions up to twice this. A broker that leads a third of the partitions that it stores admits three quarters of this, and growth up to this. Default: 1/40 of the heap.");
   public static final Setting<Integer> TOPIC_PARTITION_COUNT =
       Setting.defineInt(
           "transaction.state.log.num.partitions",
