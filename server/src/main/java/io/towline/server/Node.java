@@ -154,7 +154,6 @@ public final class Node implements AutoCloseable {
 
   /** Binds the listeners and joins the cluster. A broker returns once it serves clients. */
   public void start() throws IOException, InterruptedException {
-    brokerDisk.setBlocking(true);
     if (controller != null) {
       controller.start();
     }
@@ -170,7 +169,6 @@ public final class Node implements AutoCloseable {
   @Override
   public void close() throws IOException {
     LOG.info("Stopping");
-    brokerDisk.setBlocking(false);
     if (broker != null) {
       broker.close();
     }
