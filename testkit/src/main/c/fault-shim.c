@@ -2,6 +2,7 @@
 #define _GNU_SOURCE
 #include <arpa/inet.h>
 #include <dlfcn.h>
+#include <errno.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -23,6 +24,19 @@ int connect(int descriptor, const struct sockaddr *address, socklen_t length) {
     *host = inet_addr(getenv("FAULT_PROXY_HOST"));
   }
   return next(descriptor, (struct sockaddr *)&copy, length);
+}
+
+// Fails as on a full volume while FAULT_FULL_FILE exists.
+ssize_t pwrite64(int descriptor, const void *source, size_t size_bytes, off64_t position) {
+  static ssize_t (*next)(int, const void *, size_t, off64_t);
+  if (access(getenv("FAULT_FULL_FILE"), F_OK) == 0) {
+    errno = ENOSPC;
+    return -1;
+  }
+  if (next == NULL) {
+    next = dlsym(RTLD_NEXT, "pwrite64");
+  }
+  return next(descriptor, source, size_bytes, position);
 }
 
 // Blocks while FAULT_STALL_FILE exists and for the milliseconds in FAULT_DELAY_FILE, then calls the

@@ -40,7 +40,6 @@ import io.towline.protocol.extension.RelayLevel;
 import io.towline.raft.MonotonicClock;
 import io.towline.raft.RaftNode;
 import io.towline.storage.MetaProperties;
-import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.LocalDisk;
 import io.towline.storage.remote.RemoteStore;
 import io.towline.storage.store.LogStore;
@@ -95,7 +94,6 @@ public final class BrokerServer implements Closeable {
   @SuppressWarnings("ThreadPriorityCheck") // The worker would inherit the replay thread's priority.
   public BrokerServer(
       Config config,
-      Disk disk,
       Map<Path, MetaProperties> identities,
       Network network,
       RaftNode raft,
@@ -113,7 +111,7 @@ public final class BrokerServer implements Closeable {
         ConfigValidator.supportsTieredTopics(config)
             ? PluginRuntime.loadAdapter(RemoteStore.Factory.class).createStore(config)
             : null;
-    directories = LocalDirectories.openAll(disk, config, identities, network.resources());
+    directories = LocalDirectories.openAll(config, identities, network.resources());
     server = network.createServer(Role.BROKER, authorizer);
     // A plug-in may need any one listener, and an unfenced broker, to prepare the other listeners.
     authorizerStartup =

@@ -8,7 +8,6 @@ import io.towline.config.resource.MemoryOwner;
 import io.towline.config.resource.ResourceBudget;
 import io.towline.protocol.Uuid;
 import io.towline.storage.MetaProperties;
-import io.towline.storage.disk.Disk;
 import io.towline.storage.store.LogStore;
 import io.towline.storage.store.LogStores;
 import java.io.IOException;
@@ -30,11 +29,10 @@ final class LocalDirectories {
    * @throws IOException if all are offline
    */
   static LogDirectories openAll(
-      Disk disk, Config config, Map<Path, MetaProperties> identities, ResourceBudget budget)
+      Config config, Map<Path, MetaProperties> identities, ResourceBudget budget)
       throws IOException {
     Map<Uuid, LogStore> stores =
         LogStores.acquireAll(
-            disk,
             config,
             identities,
             budget,

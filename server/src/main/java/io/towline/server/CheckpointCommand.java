@@ -91,7 +91,6 @@ public final class CheckpointCommand implements Callable<Integer> {
         var budget = ResourceBudget.createForProcess();
         Map<Uuid, LogStore> stores =
             LogStores.acquireAll(
-                LocalDisk.INSTANCE,
                 config,
                 identities,
                 budget,

@@ -30,7 +30,6 @@ import io.towline.server.setup.SettingCatalog;
 import io.towline.server.status.NodeComponents;
 import io.towline.storage.MetaProperties;
 import io.towline.storage.disk.LocalDisk;
-import io.towline.storage.space.RetryingDisk;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.List;
@@ -46,7 +45,6 @@ import org.slf4j.LoggerFactory;
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
-  private final RetryingDisk brokerDisk = new RetryingDisk(LocalDisk.INSTANCE);
   private final NodeDirectories directories;
   private final Network network;
   private final NodePlugins plugins;
@@ -102,13 +100,7 @@ public final class Node implements AutoCloseable {
         BuildId.CURRENT);
     plugins = NodePlugins.start(config, identity.clusterId());
     Authorizer authorizer = requireNonNullElse(plugins.findAuthorizer(), security.getAuthorizer());
-    // A controller alone serves no records, so it exits and leaves the quorum to the others.
-    raft =
-        RaftDriver.open(
-            config,
-            identity,
-            network,
-            roles.contains(Role.BROKER) ? brokerDisk : LocalDisk.INSTANCE);
+    raft = RaftDriver.open(config, identity, network);
     publisher = new MetadataPublisher(config, raft);
     // First, so that no other listener acts on metadata whose ACLs are not in force yet.
     publisher.addListener(security);
@@ -134,7 +126,6 @@ public final class Node implements AutoCloseable {
         roles.contains(Role.BROKER)
             ? new BrokerServer(
                 brokerConfig,
-                brokerDisk,
                 directories.getLogIdentities(),
                 network,
                 raft,

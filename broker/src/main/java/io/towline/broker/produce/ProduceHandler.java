@@ -29,11 +29,14 @@ import io.towline.protocol.acl.ResourceType;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.data.ProduceResponse;
 import io.towline.protocol.record.RecordBatch;
+import io.towline.storage.space.SpaceUse;
 import io.towline.storage.store.LogStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -166,21 +169,31 @@ public final class ProduceHandler {
     }
 
     private void checkSpace() {
-      int newLogCount = 0;
+      // Every client retries this error, and none refreshes its metadata for it.
+      ErrorCode error = ErrorCode.NOT_ENOUGH_REPLICAS;
+      Map<LogStore, Integer> newLogCounts = new HashMap<>();
       for (Append append : appends) {
         if (append.target == null
             || append.validBatch == null
             || append.validationFailure != null) {
           continue;
         }
-        newLogCount += append.target.getLog().getEndOffset() == 0 ? 1 : 0;
-        if (!append.target.getStore().getSpace().allowsProduce(newLogCount)
-            && append.target.isLeader()) {
-          // Every client retries this error, and none refreshes its metadata for it.
-          refuseDirectory(
-              append.target.getStore(),
-              ErrorCode.NOT_ENOUGH_REPLICAS,
-              "The batch was not appended: the broker's disk is full");
+        LogStore store = append.target.getStore();
+        if (!store.getSpace().allowsWrite(SpaceUse.PRODUCE)) {
+          if (append.target.isLeader()) {
+            refuseDirectory(store, error, "The batch was not appended: the broker's disk is full");
+          }
+        } else if (append.target.getLog().getEndOffset() == 0
+            && append.target.isLeader()
+            && !store.getSpace().allowsNewLogs(newLogCounts.merge(store, 1, Integer::sum))) {
+          String message = "The batch was not appended: the broker's disk lacks inodes";
+          if (producer.client().losesRecordsInRetries()
+              || producer.version() <= KafkajsRequest.LAST_VERSION) {
+            refuseDirectory(store, error, message);
+          } else {
+            // The admitted batches make the directory full, which moves its leaderships.
+            append.validationFailure = new ApiException(error, message);
+          }
         }
       }
     }

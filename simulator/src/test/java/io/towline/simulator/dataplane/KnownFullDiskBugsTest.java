@@ -1,8 +1,11 @@
 package io.towline.simulator.dataplane;
 
 import static io.towline.simulator.dataplane.FullDiskTest.getStore;
+import static io.towline.simulator.dataplane.FullDiskTest.limitCapacity;
+import static io.towline.simulator.dataplane.FullDiskTest.writeForeignFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchIOException;
 
 import io.towline.storage.space.SpaceUse;
 import java.io.IOException;
@@ -45,5 +48,19 @@ class KnownFullDiskBugsTest {
 
     assertThatThrownBy(() -> assertThat(isrWithoutSpace).contains(3))
         .isInstanceOf(AssertionError.class);
+  }
+
+  // journal/bugs/storage/D-152-foreign-writer-fills-volume.md
+  @Test
+  void directoryStaysOnlineIfAnotherProgramTakesAllFreeSpace() throws IOException {
+    limitCapacity(third);
+    cluster.writeAndCommit("v".repeat(20_000));
+    writeForeignFile(third, 0);
+    IOException failure = catchIOException(getStore(third)::checkpoint);
+    if (failure != null) {
+      assertThat(failure).hasMessageContaining("No space left");
+    }
+
+    assertThatThrownBy(() -> assertThat(failure).isNull()).isInstanceOf(AssertionError.class);
   }
 }

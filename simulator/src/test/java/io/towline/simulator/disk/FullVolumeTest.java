@@ -8,8 +8,8 @@ import io.towline.protocol.Uuid;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.recovery.StartUpSpace;
-import io.towline.storage.space.RetryingDisk;
 import io.towline.storage.space.SpaceStatus;
+import io.towline.storage.space.SpaceUse;
 import io.towline.storage.store.LogStore;
 import io.towline.storage.store.StoreConfig;
 import io.towline.storage.witness.WitnessLocation;
@@ -18,7 +18,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Random;
-import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,7 +29,6 @@ class FullVolumeTest {
   private static final Uuid ID = new Uuid(7, 7);
 
   private final MemoryDisk memory = new MemoryDisk();
-  private final RetryingDisk disk = new RetryingDisk(memory);
   private LogStore store;
 
   FullVolumeTest() throws IOException {
@@ -42,62 +40,22 @@ class FullVolumeTest {
   }
 
   @Test
-  void writesItsSegmentsFromTheBallast() throws IOException {
+  void keepsItsBallastForTheStartAfterAWriteHasFailed() throws IOException {
     appendToNewLog(0, 500_000);
     fillVolume();
+    assertThatThrownBy(store::checkpoint).hasMessageContaining("No space left");
+    memory.killProcess();
 
-    store.checkpoint();
+    StartUpSpace.reclaimIfFull(memory, DIRECTORY);
 
-    assertThat(store.hasFailed()).isFalse();
     assertRecoveredLogCount(1);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void blocksACheckpointUntilTheVolumeHasSpace(boolean lacksInodes) throws Exception {
-    appendToNewLog(0, 500_000);
-    if (lacksInodes) {
-      memory.setInodeCapacity(200 - memory.getInodeCounts(DIRECTORY).freeCount());
-    } else {
-      // The other program takes whatever the ballast frees.
-      memory.setCapacityBytes(1);
-    }
-    FutureTask<Boolean> checkpoint = startBlockedCheckpoint();
-
-    memory.clearFaults();
-
-    assertThat(checkpoint.get()).isTrue();
-    assertThat(store.hasFailed()).isFalse();
-    assertRecoveredLogCount(1);
-  }
-
-  @Test
-  void endsABlockedCheckpointForAShutdownWithoutALoss() throws Exception {
-    appendToNewLog(0, 500_000);
-    memory.setCapacityBytes(1);
-    FutureTask<Boolean> checkpoint = startBlockedCheckpoint();
-
-    disk.setBlocking(false);
-
-    assertThatThrownBy(checkpoint::get).hasMessageContaining("No space left");
-    memory.clearFaults();
-    assertRecoveredLogCount(1);
-  }
-
-  @Test
-  void retriesNoOtherError() throws IOException {
-    appendToNewLog(0, 10);
-    disk.setBlocking(true);
-    memory.failAfterOperations(0);
-
-    assertThatThrownBy(store::checkpoint).hasMessageContaining("Injected failure");
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void acceptsNoMoreLogsThanItHasInodesFor(boolean measuresSpace) throws IOException {
     int logCount = 0;
-    while (logCount < 200 && store.getSpace().allowsProduce(1)) {
+    while (logCount < 200 && store.getSpace().allowsWrite(SpaceUse.PRODUCE)) {
       appendToNewLog(logCount++, 10);
       if (measuresSpace) {
         store.checkSpace();
@@ -145,21 +103,6 @@ class FullVolumeTest {
     memory.syncDirectory(DIRECTORY.getRoot());
   }
 
-  private FutureTask<Boolean> startBlockedCheckpoint() {
-    disk.setBlocking(true);
-    var checkpoint =
-        new FutureTask<>(() -> {
-          store.checkpoint();
-          return true;
-        });
-    Thread thread = Thread.ofPlatform().daemon().start(checkpoint);
-    while (thread.isAlive() && thread.getState() != Thread.State.TIMED_WAITING) {
-      Thread.onSpinWait();
-    }
-    assertThat(checkpoint).isNotDone();
-    return checkpoint;
-  }
-
   private void appendToNewLog(int partition, int sizeBytes) throws IOException {
     var builder = new RecordBatchBuilder();
     builder.append(0, null, ByteBuffer.allocate(sizeBytes));
@@ -187,7 +130,7 @@ class FullVolumeTest {
 
   private LogStore openStore() throws IOException {
     return LogStore.open(
-        disk,
+        memory,
         new WitnessLocation.OtherDevice(DIRECTORY, Path.of("/witness")),
         ID,
         new StoreConfig(

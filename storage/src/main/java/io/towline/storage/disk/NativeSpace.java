@@ -6,15 +6,12 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
-import java.util.List;
 
 /** The system calls on free space that the JDK lacks. */
-public final class NativeSpace {
+final class NativeSpace {
   private static final MethodHandle FSTATVFS = NativeFile.link("fstatvfs", JAVA_INT, ADDRESS);
   private static final MethodHandle FALLOCATE =
       NativeFile.link("fallocate", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG);
@@ -24,19 +21,7 @@ public final class NativeSpace {
   private static final int TOTAL_INODES_INDEX = 5;
   private static final int AVAILABLE_INODES_INDEX = 7;
 
-  private static final int ENOSPC = 28;
-  private static final int EDQUOT = 122;
-
-  /** The JDK reports no errno, only its description in the locale's language. */
-  private static final List<String> OUT_OF_SPACE_MESSAGES =
-      List.of("No space left on device", describeErrno(ENOSPC), describeErrno(EDQUOT));
-
   private NativeSpace() {}
-
-  /** Returns whether a lack of bytes or inodes, or a quota, has caused {@code error}. */
-  public static boolean isOutOfSpace(IOException error) {
-    return OUT_OF_SPACE_MESSAGES.stream().anyMatch(String.valueOf(error.getMessage())::endsWith);
-  }
 
   static InodeCounts readInodeCounts(Path directory) throws IOException {
     try (var file = new NativeFile(directory, /* isWritable= */ false);
@@ -60,20 +45,6 @@ public final class NativeSpace {
           "fallocate",
           (state, descriptor) ->
               (int) FALLOCATE.invokeExact(state, descriptor, 0, position, sizeBytes));
-    }
-  }
-
-  @SuppressWarnings("restricted") // The launcher enables native access.
-  private static String describeErrno(int errno) {
-    Linker linker = Linker.nativeLinker();
-    MethodHandle strerror =
-        linker.downcallHandle(
-            linker.defaultLookup().findOrThrow("strerror"),
-            FunctionDescriptor.of(ADDRESS, JAVA_INT));
-    try {
-      return ((MemorySegment) strerror.invokeExact(errno)).reinterpret(Long.MAX_VALUE).getString(0);
-    } catch (Throwable e) {
-      throw new LinkageError("strerror failed for errno=" + errno, e);
     }
   }
 }

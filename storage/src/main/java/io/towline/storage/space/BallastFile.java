@@ -59,7 +59,7 @@ public final class BallastFile {
 
   /**
    * Grows when the free space nears the reserve, and shrinks as the reserve runs out. It keeps the
-   * base size and {@code replayBytes} for a write that fails, or the next start.
+   * base size and {@code replayBytes} for the next start.
    */
   void adjustSize(SpaceStatus status, long replayBytes) throws IOException {
     long baseBytes = computeBaseBytes(status);
@@ -83,22 +83,6 @@ public final class BallastFile {
     }
   }
 
-  /**
-   * Frees a few megabytes if the volume is full, and returns whether it did. Another program can
-   * take whatever a larger step would leave.
-   */
-  boolean releaseBytes() throws IOException {
-    lock.lock();
-    try {
-      long currentBytes = readSizeBytes();
-      return currentBytes > 0
-          && disk.getUsableBytes(directory) < BASE_BYTES
-          && tryResize(Math.max(0, currentBytes - BASE_BYTES / 2));
-    } finally {
-      lock.unlock();
-    }
-  }
-
   private static long computeBaseBytes(SpaceStatus status) {
     return Math.min(BASE_BYTES, status.reserveBytes() / 8);
   }
@@ -116,7 +100,7 @@ public final class BallastFile {
     }
   }
 
-  private boolean tryResize(long sizeBytes) {
+  private void tryResize(long sizeBytes) {
     try (DiskFile file = disk.openForWrite(getPath())) {
       file.truncate(Math.min(sizeBytes, file.getSize()));
       // A file system with compression or deduplication would allocate nothing for zeros.
@@ -127,11 +111,9 @@ public final class BallastFile {
         int count = (int) Math.min(CHUNK_BYTES, sizeBytes - position);
         file.write(ByteBuffer.wrap(chunk, 0, count), position);
       }
-      return true;
     } catch (IOException e) {
       // Another program has taken the space since the measurement.
       LOG.warn("Cannot resize the ballast file in {}: {}", directory, e.toString());
-      return false;
     }
   }
 

@@ -63,9 +63,7 @@ final class FreeInodes {
     long reserveCount = Math.min(MAX_RESERVE_COUNT, counts.totalCount() / RESERVE_DIVISOR);
     long freeCount = counts.freeCount() - pendingCount;
     long marginCount = last.isFull ? reserveCount / SpaceStatus.HYSTERESIS_DIVISOR : 0;
-    // A directory that refuses a new log's first batch must be reported as full.
-    boolean isFull =
-        reserveCount > 0 && freeCount - INODES_PER_SEGMENT < reserveCount + marginCount;
+    boolean isFull = reserveCount > 0 && freeCount < reserveCount + marginCount;
     last = new Measurement(freeCount, reserveCount, countedSegments, isFull);
   }
 

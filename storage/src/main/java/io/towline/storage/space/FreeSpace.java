@@ -64,9 +64,12 @@ public final class FreeSpace {
         && fitsEstimate(use, 0);
   }
 
-  /** Returns whether producers may append, which gives {@code newLogCount} logs their files. */
-  public boolean allowsProduce(int newLogCount) {
-    return allowsWrite(SpaceUse.PRODUCE) && inodes.hasInodes(SpaceUse.PRODUCE, newLogCount);
+  /**
+   * Returns whether one request may give {@code newLogCount} logs their files. It may use half of
+   * the reserve, so that the directory becomes full instead of refusing that request above it.
+   */
+  public boolean allowsNewLogs(int newLogCount) {
+    return inodes.hasInodes(SpaceUse.REPLICATION, newLogCount);
   }
 
   /** Counts a segment that has received its first batch. It never blocks. */
@@ -129,12 +132,6 @@ public final class FreeSpace {
   /** Precedes a commit after which a recovery would replay {@code replayBytes}. */
   public void reserveReplayBytes(long replayBytes) {
     ballast.reserveReplayBytes(last.status, replayBytes);
-  }
-
-  /** Handles a write that has failed for lack of space, and returns whether it has freed any. */
-  boolean releaseBallast() throws IOException {
-    measurementRequest.run();
-    return ballast.releaseBytes();
   }
 
   private boolean fitsEstimate(SpaceUse use, long sizeBytes) {

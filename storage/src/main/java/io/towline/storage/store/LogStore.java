@@ -17,7 +17,6 @@ import io.towline.storage.segment.DirectoryNames;
 import io.towline.storage.segment.IndexFile;
 import io.towline.storage.segment.StrayMarker;
 import io.towline.storage.space.FreeSpace;
-import io.towline.storage.space.RetryingDisk;
 import io.towline.storage.space.SpaceStatus;
 import io.towline.storage.wal.CommitWitness;
 import io.towline.storage.wal.WalPosition;
@@ -101,7 +100,14 @@ public final class LogStore implements Closeable {
     recoveredBrokerEpoch = recovery.getBrokerEpoch();
     writes = new StoreWrites(this, config);
     workers = new StoreWorkers(this, config);
-    space = createSpace(files.getDisk());
+    space =
+        new FreeSpace(
+            files.getDisk(),
+            directory,
+            config.reserveBytes(),
+            writes::countUnwrittenBytes,
+            writes::countUnwrittenSegments,
+            workers::signalSpaceCheck);
     long totalBytes = config.reserveBytes() == 0 ? 0 : files.getDisk().getTotalBytes(directory);
     checkpointBytes =
         totalBytes == 0
@@ -157,22 +163,6 @@ public final class LogStore implements Closeable {
       recovered.close();
       throw e;
     }
-  }
-
-  private FreeSpace createSpace(Disk disk) {
-    var created =
-        new FreeSpace(
-            // The ballast file must not wait for space.
-            disk instanceof RetryingDisk retrying ? retrying.getDelegate() : disk,
-            directory,
-            config.reserveBytes(),
-            writes::countUnwrittenBytes,
-            writes::countUnwrittenSegments,
-            workers::signalSpaceCheck);
-    if (disk instanceof RetryingDisk retrying) {
-      retrying.addSpace(created);
-    }
-    return created;
   }
 
   public void start() {

@@ -22,9 +22,10 @@ import java.util.function.Supplier;
 public final class LogStores {
   private LogStores() {}
 
-  /** Does as {@link #openAll}, after it has taken the directories over from stock. */
+  /**
+   * Does as {@link #openAll} on the local disk, after it has taken the directories over from stock.
+   */
   public static Map<Uuid, LogStore> acquireAll(
-      Disk disk,
       Config config,
       Map<Path, MetaProperties> identities,
       ResourceBudget budget,
@@ -42,13 +43,18 @@ public final class LogStores {
           throw new IOException("It could not be read or locked");
         }
         DirectoryHandover.acquireDirectory(
-            disk, location, id, identities.keySet(), storeConfig.threadCount(), stateBuilders);
+            LocalDisk.INSTANCE,
+            location,
+            id,
+            identities.keySet(),
+            storeConfig.threadCount(),
+            stateBuilders);
       } catch (IOException e) {
         failures.put(location.dataDirectory(), e);
       }
       locations.put(id, location);
     }
-    return openAll(disk, locations, storeConfig, failures, failureHandler);
+    return openAll(LocalDisk.INSTANCE, locations, storeConfig, failures, failureHandler);
   }
 
   /** Shuts a store from {@link #acquireAll} down cleanly, and lets stock start on its directory. */

@@ -6,7 +6,7 @@ import io.towline.testkit.Node;
 import java.nio.file.Path;
 import java.util.Map;
 
-/** The preloaded library, {@code fault-shim.c}, that reroutes connections and delays disk syncs. */
+/** The preloaded library, {@code fault-shim.c}, that injects network and disk faults. */
 public final class FaultShim {
   private final Path library;
 
@@ -47,6 +47,11 @@ public final class FaultShim {
     return node.getDirectory().resolve("disk-delay-ms");
   }
 
+  /** Returns the file that fails the writes of {@code node} with ENOSPC while it exists. */
+  public static Path getFullVolumeFile(Node node) {
+    return node.getDirectory().resolve("disk-full");
+  }
+
   /** Loads the library into every later process of {@code node}. */
   void install(Node node) {
     node.setCommandEditor(command ->
@@ -60,6 +65,8 @@ public final class FaultShim {
                     getProxyHost(node),
                     "FAULT_DELAY_FILE",
                     getDelayFile(node).toString(),
+                    "FAULT_FULL_FILE",
+                    getFullVolumeFile(node).toString(),
                     "FAULT_STALL_FILE",
                     getStallFile(node).toString())));
   }
