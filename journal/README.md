@@ -109,7 +109,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Gaps in a converted log](decisions/storage/conversion-gaps.md)
 - [Direct I/O, the bypass size and the commit interval](decisions/storage/direct-writes.md)
 - [A reserve of free space](decisions/storage/free-space.md)
-- [A full volume is a stalled one](decisions/storage/full-volumes.md)
+- [A write without space fails, and the ballast is for the start](decisions/storage/full-volumes.md)
 - [Checksums for base offsets that follow a gap](decisions/storage/gap-checksums.md)
 - [Index entries stay in their files](decisions/storage/index-memory.md)
 - [A log with a lost segment leads only by an unclean election](decisions/storage/lost-segment-election.md)

@@ -88,6 +88,7 @@ An independent review compared these tests and checkers with release 0.2.0, or w
 | `RestartedSequenceTest.confirmsTheRetryOfADeletedBatchOnceItsClientHasRenewedTheTimestamp` | An election removed the leader's checksums (T-48) | Was narrower. **Restored:** it runs with and without the election |
 | `VerifiedReadTest.keepsTheBytesOfALeasedRegionThroughATruncation`; the expected failure of D-310 | Both now read through `FileLease.readChunk`, as the network does | They require an error instead of the former bytes, since no socket refers to the file any more |
 | `LogStoreTest.savesTheStateDurablyDespiteAConcurrentPrefixDeletion`; the expected failures of D-152, D-650 and D-651 | The first was deleted with the method that it tested (T-48). The others moved to `FullVolumeTest` and `FullVolumeRecoveryTest` | They must pass. That of D-650 fills the volume before the power loss instead of after it, and adds a measurement. That of D-651 also runs the repair thread's task |
+| The four tests of `RetryingDisk` in `FullVolumeTest`; `.acceptsNoMoreLogsThanItHasInodesFor` | The four were deleted with that class (D-1120), and D-152's expected failure is back. The last calls `allowsWrite` | They required the blocking that caused the outages. The last has the same assertions |
 | The other cases of `RestartedSequenceTest` and `KnownCompatibilityBugsTest` that 8a2f26af and fef1b4dd changed | The same election; the recognized librdkafka's case of T-57 moved to `SequenceGapTest` | As strict, by an independent check of producers. The two cases of kafkajs no longer have the election |
 | `RestartedSequenceTest.confirmsTheRetryOfADeletedBatchOfAClientThatMayBeKafkajs` | Replaced by a test that expects the refusal, when its fix was undone (T-72) | **Weaker** than with the fix, and as strict as before it: the confirmation is expected to fail |
 | `StockObserverRecoveryTest`, `SecuredClusterTest`, `StockLeader` | Changed with the later fixes of Q-52 and N-29 | Stricter, by an independent check |

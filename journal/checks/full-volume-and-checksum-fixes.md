@@ -15,6 +15,8 @@ All four are outages that came with 1aadbe632. Each showed at least twice, and n
 | One full directory blocks a broker's start (ST7, RP13) | A start deletes the ballast of a full volume, and the other program takes that space before the registration, which a paused controller delays. The healthy directory is not served until the space is freed | `Node.start` enables blocking before `DataPlane.start` saves the broker epoch in each directory | It exits in a similar run |
 | A refusal for inodes is silent and permanent (ST6) | With 388 free inodes and a reserve of 204, a request for 50 empty partitions and one other is refused at each retry. Nothing is logged, and no leadership moves | `ProduceHandler.checkSpace` counts all empty logs of the request, and `FreeInodes.measure` only one | Not run |
 
+The first three are [D-1120](../bugs/storage/D-1120-blocked-writes.md), and the last is [D-1121](../bugs/storage/D-1121-refusal-above-inode-reserve.md).
+
 ## What held
 
 | Test | Result |
@@ -42,3 +44,9 @@ All four are outages that came with 1aadbe632. Each showed at least twice, and n
 - A broker with one blocked and one healthy directory exited with 143 at SIGTERM; recovery.md says 70.
 - By reading, `newLogCount` sums a request's empty logs over all directories.
 - Not run: power losses, quotas, tiered topics, the spare inodes at a start, a truncation during a response, and the removal of a stray while its source fails.
+
+## Follow-up
+
+- The retries after a return to 0.4.0 are that release's own bug, [T-48](../bugs/transactions/T-048-reused-cached-sequence.md), by reading. No document of 0.4.0 offers a downgrade, and deployment.md now says that none is supported.
+- 143 is the status of any stop by SIGTERM. recovery.md no longer names 70 for it.
+- `RetryingDisk` is gone. `FileTransferTest` now fails if a leased region is sent with `sendfile`.

@@ -1,4 +1,4 @@
-# A full volume is a stalled one
+# A write without space fails, and the ballast is for the start
 
 ## Problem
 
@@ -11,17 +11,29 @@ In each, the broker had acknowledged records whose space it did not hold.
 | Option | Result |
 |---|---|
 | Handle `ENOSPC` in each writer | Rejected by reading, as before: appends take effect in memory before their write, and every caller would need a way back |
-| **Repeat the failed call below all writers** | Chosen. The earlier rejection confused a write with a sync. A positional write, a creation and a rename are idempotent, and the callers already tolerate a call that blocks |
-| Block during the recovery of the logs too | Rejected by reading. One full directory would keep the others offline |
+| Repeat the failed call below all writers until it succeeds | Built as 1aadbe632, and undone. We guessed that the callers tolerate a call that blocks. They do only if the disk resumes by itself: see [D-1120](../../bugs/storage/D-1120-blocked-writes.md) |
+| Keep that, with a timeout for the metadata log and deletions that need no commit | Rejected by reading. Retention, moves and the start each need a further exception, and a deletion that is not durable first can lose a log that a crash revives |
+| Repeat it only while the ballast lasts | Built as "Fail a write once the ballast is spent", and rejected. The broker often survives, but otherwise has given away the space for its start |
+| **Fail the directory, as 0.4.0 does** | Chosen. The controller moves the leaderships at once, and the start has the whole ballast. D-152 stays open |
 | Grow the idle file of the write-ahead log with the current one | Rejected by reading. It writes each byte once more, and a running broker could free that space only under the commit lock |
 | **Grow the ballast with `fallocate` before a commit** | Chosen. It writes nothing, and any thread can shrink the file. A file system without that call gets the bytes from the next measurement. ZFS reserves nothing for it |
 | Create a log's files before its first record | Rejected by reading. That puts three creations on the path of each new partition's first request |
 | **Count five inodes for each segment without a file** | Chosen |
 
-A failed write frees 2 MiB at a time, because a program that keeps writing takes the rest. A node that is only a controller still exits, which leaves the quorum to the others.
-
 ## Results
 
+One broker on ext4 of 400 MB, under three producers. Another program wrote without a pause for 12 s (three runs in a row) or 30 s (three alternating runs), and its file stayed.
+Then a broker that had exited was started once, and a topic of 96 MB was deleted. No run that resumed lacked an acknowledged record.
+
+| Design | Broker exits | Writes resume after the program's end |
+|---|---|---|
+| Block (the independent test's two similar runs) | 0 of 2 | Not within 45 s |
+| Repeat while the ballast lasts | 2 of 6 | In 1.5 to 1.6 s four times, and in 5.2 s once. Once the start failed, with an empty ballast |
+| **Fail the directory** | 6 of 6 | In 2.5 to 3.4 s, with the start |
+
+### The blocking design's first test
+
+It missed the outages, since it removed the other program's files and changed little metadata.
 Three brokers, six partitions, six producers with `acks=all`, and one broker on a tmpfs of 1 GiB and 2,000 inodes. Another program took every free byte or inode for 27 s or more. One run each.
 
 | Fault | Longest pause of a producer | Back in all ISRs after the files' removal | Acknowledged, missing |
