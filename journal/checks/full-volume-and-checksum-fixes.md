@@ -48,5 +48,5 @@ The first three are [D-1120](../bugs/storage/D-1120-blocked-writes.md), and the 
 ## Follow-up
 
 - The retries after a return to 0.4.0 are that release's own bug, [T-48](../bugs/transactions/T-048-reused-cached-sequence.md), by reading. No document of 0.4.0 offers a downgrade, and deployment.md now says that none is supported.
-- 143 is the status of any stop by SIGTERM. recovery.md no longer names 70 for it.
+- By reading, a stop exits with 143 if the full directory is already offline, and with 70 if its last checkpoint fails. recovery.md now names the cases of 70.
 - `RetryingDisk` is gone. `FileTransferTest` now fails if a leased region is sent with `sendfile`.

@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class FileTransferTest {
   private static final int SIZE_BYTES = 8 << 20;
 
-  private enum LeaseState {
+  enum LeaseState {
     VALID,
     TRUNCATED,
     /** Only {@link FileLease#readChunk} reports it, which {@code sendfile} would bypass. */

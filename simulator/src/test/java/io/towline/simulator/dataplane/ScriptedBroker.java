@@ -109,6 +109,9 @@ final class ScriptedBroker {
   /** Changes each partition of the fetch responses that this broker receives as a follower. */
   UnaryOperator<FetchResponse.Partition> responseEditor = UnaryOperator.identity();
 
+  /** Runs in each start, between the recovery of the logs and the save of the broker epoch. */
+  Runnable registrationAction = () -> {};
+
   /** While set, the disk executor runs no new task, as if a crash preceded it. */
   boolean dropsDiskTasks;
 
@@ -208,6 +211,7 @@ final class ScriptedBroker {
                 cluster.controller, requireNonNullElse(expansionChannel, cluster.controller)),
             new SafetyChecks(() -> controllerClockMs.getAsLong(), () -> metadataCheck.get()),
             () -> {});
+    registrationAction.run();
     plane.start(brokerEpoch);
   }
 
