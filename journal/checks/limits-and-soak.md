@@ -6,8 +6,8 @@ An independent test ran the code at fa8f53d80 as separate processes, on 2 to 4 c
 
 | Find | Runs | Control |
 |---|---|---|
-| Deleted partitions keep their producer state, and brokers exit without a fault | 2 of 2 | With the topics kept, the live heap stays at 53 to 64 MiB |
-| Admitted group state ends the broker that inherits all coordinators | 2 of 3 | Passes with half of the state |
+| Deleted partitions keep their producer state, and brokers exit without a fault ([R-1130](../bugs/replication/R-1130-removed-replica-stays-reachable.md)) | 2 of 2 | With the topics kept, the live heap stays at 53 to 64 MiB |
+| Admitted group state ends the broker that inherits all coordinators ([T-1131](../bugs/transactions/T-1131-inherited-state-exhausts-heap.md)) | 2 of 3 | Passes with half of the state |
 
 **Deleted partitions.** 2,000 Java producers write one record to each of a topic's 48 partitions, and the topic is deleted. In round 24, three and two of three brokers of 256 MiB
 exited with an OutOfMemoryError, while `producer_state` reported at most 14 of 26 MiB. With 1,500 producers, the live heap reached 235 MiB.
@@ -48,8 +48,8 @@ A topic that is deleted while a broker is down stays there as a stray, 622 direc
 
 ## Leads
 
-- The broker's open files rose from about 210 to 310 in the soak. Their source was not identified.
-- By reading, `FailoverRequests` also retains the state of replicas that were reassigned away, and their aborted transactions.
+- The broker's open files rose from about 210 to 310 in the soak. Its live segments rose from about 226 to 274, and the file cache keeps up to two descriptors for each.
+  After a rerun of 390 s, it had 196 descriptors for 184 of its 196 segments, and none for a deleted file. The hour was not repeated.
 - After one broker's failure, a coordinator can exceed twice its share. By reading, it then refuses every transactional offset commit.
 - With 10,000 replicas, a returning broker joined thousands of ISRs and left them again, in 2 runs.
 - Not run: heaps above 512 MiB, combined nodes, one listener for clients and brokers at the connection limit, TLS, and a compaction of a million keys beside full shares.

@@ -8,3 +8,4 @@
 - **Other holders:** the store keeps a log until its directory is released. By reading, an abandoned fetch session keeps its replicas for two minutes, and a log that reuses an unreleased directory keeps its one predecessor until its first write to disk.
 - **Cost:** one lock acquisition for each partition that leaves a fetcher.
 - **Test:** `RemovedReplicaTest`, for a deleted topic, a reassigned follower and a reassigned leader.
+- **Rerun:** the case passed its 32 rounds once, with 12 to 34 MiB live in the last samples. After 390 s of the soak, a broker's heap had 66 replicas instead of about 1,100.

@@ -7,3 +7,4 @@
 - **Cost:** with three replicas, new state has three quarters of its former bound and growth half, also for transactional ids. Partitions beyond half of the heap are unavailable until leaderships move.
 - **Still a limit:** a partition is measured after it is read, so a single one that exceeds the free heap still ends its leader. Towline admits no such partition at the same heap.
 - **Test:** `InheritedStateTest`. No test covers the order of the wait and the read in `ReplicaCoordinatorLog`.
+- **Rerun:** the case passed once. The brokers admitted 40 of the 88 groups, the survivor held 95 MiB, and 653,934 records were verified. Only the unit test reaches the bound of loads.
