@@ -247,9 +247,13 @@ final class SharePartition implements StateSync.Listener, ReplicaWatcher {
     }
     refreshPolicy();
     boolean isRetry = timedOut.removeRequest(memberId, batches);
-    if (!isRetry || records.holdsAllLocks(memberId, batches)) {
-      records.applyAcknowledgements(memberId, batches, context.scheduler.getNowMs());
-    }
+    // The first attempt has ended every lock but the renewed ones, which may have expired since.
+    records.applyAcknowledgements(
+        memberId,
+        isRetry && !records.holdsAllLocks(memberId, batches)
+            ? TimedOutAcknowledgements.extractRenewals(batches)
+            : batches,
+        context.scheduler.getNowMs());
     long sequence = context.takeSequence();
     commits.add(new Commit(sequence, callback));
     sync.requestRoundAfter(sequence);

@@ -2,6 +2,7 @@ package io.towline.broker.share;
 
 import io.towline.protocol.message.share.AcknowledgementBatch;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
@@ -36,6 +37,25 @@ final class TimedOutAcknowledgements {
 
   void removeMember(String memberId) {
     requestsByMember.remove(memberId);
+  }
+
+  /** Returns the parts of {@code batches} that renew a lock. */
+  static List<AcknowledgementBatch> extractRenewals(List<AcknowledgementBatch> batches) {
+    var renewals = new ArrayList<AcknowledgementBatch>();
+    for (AcknowledgementBatch batch : batches) {
+      byte[] types = batch.types();
+      for (int index = 0; index < types.length; index++) {
+        if (types[index] == AcknowledgementBatch.RENEW) {
+          long offset = batch.firstOffset() + index;
+          renewals.add(
+              new AcknowledgementBatch(
+                  offset,
+                  types.length == 1 ? batch.lastOffset() : offset,
+                  new byte[] {AcknowledgementBatch.RENEW}));
+        }
+      }
+    }
+    return renewals;
   }
 
   private static boolean areEqual(

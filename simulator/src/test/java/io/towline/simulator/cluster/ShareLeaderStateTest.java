@@ -42,6 +42,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -501,6 +502,42 @@ class ShareLeaderStateTest {
     // The lock of offset 2 has expired meanwhile.
     assertThat(acceptor.apply(4, 2L)).isEqualTo(ErrorCode.INVALID_RECORD_STATE);
     assertThat(acceptor.apply(5, 1L)).isEqualTo(ErrorCode.INVALID_RECORD_STATE);
+  }
+
+  /** T-1161. The renewal of offset 2 times out, alone or beside the acceptance of offset 1. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "2, false", "2, true"})
+  void confirmsTheRetryOfARenewalOnlyWhileItsLockIsHeld(long firstOffset, boolean isExpired) {
+    String groupId = findGroupWithRemoteState();
+    resetGroup(groupId, 1);
+    SimulatedSender connection = connectLeader();
+    assertThat(fetchValues(connection, createFetch(groupId, "first", 0))).containsExactly(1L, 2L);
+    var isBlocked = new AtomicBoolean(true);
+    cluster
+        .getQuorum()
+        .getNetwork()
+        .block(
+            message -> isBlocked.get() && message.body() instanceof WriteShareGroupStateResponse);
+    byte[] types =
+        firstOffset == 1
+            ? new byte[] {AcknowledgementBatch.ACCEPT, AcknowledgementBatch.RENEW}
+            : new byte[] {AcknowledgementBatch.RENEW};
+    var partition =
+        new AcknowledgedTopic.Partition(0, List.of(new AcknowledgementBatch(firstOffset, 2, types)));
+    var topics = List.of(new AcknowledgedTopic(id.topicId(), List.of(partition)));
+    IntFunction<ErrorCode> renewer =
+        sessionEpoch -> {
+          var request = new ShareAcknowledgeRequest(groupId, "first", sessionEpoch, true, topics);
+          return ErrorCode.forCode(
+              call(connection, request).responses().getFirst().partitions().getFirst().errorCode());
+        };
+
+    assertThat(renewer.apply(1)).isEqualTo(ErrorCode.COORDINATOR_NOT_AVAILABLE);
+    isBlocked.set(false);
+    fixture.scheduler.runFor(isExpired ? 20_000 : 0);
+
+    assertThat(renewer.apply(2))
+        .isEqualTo(isExpired ? ErrorCode.INVALID_RECORD_STATE : ErrorCode.NONE);
   }
 
   private String findGroupWithRemoteState() {
