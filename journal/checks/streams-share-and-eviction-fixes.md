@@ -1,7 +1,7 @@
 # Independent test of the eviction of aborts and the fixes of groups
 
 An independent test read b8e738e87, def4f2185, e421ab684, 583c833fa and bb40e0448, and ran the first four on real processes, with the Java 4.4.0 clients, librdkafka and stock 4.4.0.
-It found one bug. Each case ran once unless it says otherwise.
+It found one bug, which [T-1160](../bugs/transactions/T-1160-compaction-loads-evicted-aborts.md) fixes. Each case ran once unless it says otherwise.
 
 ## Find: a switch to compaction loads all evicted aborts, and the broker exits
 
@@ -39,6 +39,6 @@ By reading, each fix has a test that would fail without it, and no changed test 
 
 ## Leads
 
-- A renewal that timed out is confirmed at its retry even if the lock has expired meanwhile, since `SharePartition.acknowledgeRecords` then applies nothing.
-- A range across two segments is never evicted, so many concurrent aborts with very small segments could still stop transactions.
+- A renewal that timed out is confirmed at its retry even if the lock has expired meanwhile, since `SharePartition.acknowledgeRecords` then applies nothing. Fixed: [T-1161](../bugs/transactions/T-1161-retried-renewal.md).
+- A range across two segments is never evicted, so many concurrent aborts with very small segments could still stop transactions. Confirmed, and kept as a limit: [T-1162](../bugs/transactions/T-1162-aborts-across-segments.md).
 - Not run: positions after an unclean election ([T-385](../bugs/transactions/T-385-position-in-former-log.md), [T-751](../bugs/transactions/T-751-position-at-log-start.md)), retried acknowledgements, T-681 to T-683, T-1080, and eviction in a tiered topic.

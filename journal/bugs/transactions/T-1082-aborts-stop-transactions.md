@@ -7,8 +7,7 @@
   - The eviction replaces the object, since a read checks and uses the ranges in separate steps. A fetch in flight gets the retriable NOT_LEADER_OR_FOLLOWER.
   - A range across two segments stays, since it alone has the outcome if the later segment is lost.
 - **Cost:** such a fetch reads its range twice, on a disk thread. It was not measured.
-  By reading, the comparison of a stray takes unverified records for committed ones, as in a converted log.
-- **Still a limit:** a compacted log evicts nothing, because each pass would load all ranges again. Its aborts take memory until compaction removes their markers, after `delete.retention.ms`.
+- **Regression:** compacted logs evicted nothing, and a switch to compaction loaded all ranges again: [T-1160](T-1160-compaction-loads-evicted-aborts.md).
 - **Test:** `TransactionStateTest.evictsAbortedTransactionsAndFindsThemInTheLogAgain` and `AbortedTransactionsTest`.
 - **On real processes,** a Java producer ran 1,200 transactions over 1,000 partitions of a broker with 400 MiB, and aborted nine in ten. Before the fix it failed in transaction 990, after about 890,000 aborted ranges.
   After it, all ran, and a `read_committed` consumer got exactly the 120,000 committed records (one run each). The original case has no script.

@@ -16,7 +16,7 @@ alone, since stock may have written it, and no disk access may happen under a re
 
 These figures are calculated. The price is a limit: with a 1 GiB heap a broker holds 2.2 million aborts, and then refuses new
 transactions. Merging consecutive aborts of one producer would lift it for producers that only abort, and was not built.
-Since [T-1082](../../bugs/transactions/T-1082-aborts-stop-transactions.md), the limit applies only to compacted logs.
+Since [T-1082](../../bugs/transactions/T-1082-aborts-stop-transactions.md) and [T-1160](../../bugs/transactions/T-1160-compaction-loads-evicted-aborts.md), the limit applies only to open transactions and to aborted ones that span two segments.
 
 A fetch derives its list from the batches in the response, not from their offset range. With a range query, an entry whose marker
 compaction has removed would make the client discard that producer's later, committed records. An outdated snapshot has such entries.

@@ -40,6 +40,7 @@ public final class AbortedRanges {
         aborted,
         unverified.getFirst().baseOffset(),
         unverified.getLast().endOffset(),
+        /* maxBytes= */ Long.MAX_VALUE,
         () -> false)) {
       throw new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
     }

@@ -241,6 +241,8 @@ public final class ResponseReader {
       long maxOffset = plan.bounds().maxOffset();
       AbortedTransactions aborted =
           readsCommitted ? log.getStateProvider().getTransactionOutcomes().aborted() : null;
+      // After a repair has removed these records, no scan could find their outcome.
+      long importCount = log.getSegments().getImportedCompactionCount();
       Records records = readBatches(log, offset, maxOffset, maxBytes, mayBlock);
       if (records != null && senderId >= 0 && FillerRuns.endsWithFiller(records)) {
         records = FillerRuns.removeTrailingFillers(records);
@@ -271,6 +273,7 @@ public final class ResponseReader {
         abortedTransactions = AbortedRanges.findRanges(aborted, records);
         TransactionOutcomes outcomes = log.getStateProvider().getTransactionOutcomes();
         if (!outcomes.aborted().equals(aborted)
+            || importCount != log.getSegments().getImportedCompactionCount()
             || outcomes.lastStableOffset() < plan.bounds().lastStableOffset()) {
           // A follower has started to copy the log again since the plan was made.
           throw new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);

@@ -3,7 +3,6 @@ package io.towline.broker.partition;
 import io.towline.broker.producer.ProducerStates;
 import io.towline.config.resource.MemoryPool;
 import io.towline.storage.log.PartitionLog;
-import io.towline.storage.segment.Segment;
 import java.util.Arrays;
 import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
@@ -51,7 +50,7 @@ public final class ProducerMemory {
           measureTransactions(computePartitionLimit(transactionSizes, maxTransactionBytes));
     }
     long transactionBytes = Arrays.stream(transactionSizes).sum();
-    pool.release(pool.getUsedBytes() - usedBytes - transactionBytes);
+    pool.release(pool.getUsedBytes() - usedBytes - transactionBytes - countCompactionBytes());
     replicas
         .getBroker()
         .setMaxTransactionBytes(
@@ -101,18 +100,19 @@ public final class ProducerMemory {
     return replica.accessProducers(producers -> {
       PartitionLog log = replica.getLog();
       producers.getTransactions().deletePrefix(log.getStartOffset());
-      // Each compaction needs all aborted ranges, and frees them with their markers.
-      if (producers.recountTransactionBytes() > maxBytes && !log.getPolicy().compacts()) {
-        producers.getTransactions().evictAborted(listSegmentOffsets(log));
+      if (producers.recountTransactionBytes() > maxBytes) {
+        AbortMemory.evictRanges(log, producers);
       }
       return producers.recountTransactionBytes();
     });
   }
 
-  private static long[] listSegmentOffsets(PartitionLog log) {
-    synchronized (log) {
-      return log.getSegments().copySegments().stream().mapToLong(Segment::getBaseOffset).toArray();
-    }
+  private long countCompactionBytes() {
+    return replicas.getAll().stream()
+        .mapToLong(replica ->
+            replica.accessProducers(
+                _ -> replica.getReplicaLog().getAbortMemory().getReservedBytes()))
+        .sum();
   }
 
   /**

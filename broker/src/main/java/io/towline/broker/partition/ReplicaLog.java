@@ -32,6 +32,7 @@ public final class ReplicaLog {
   private final LogStore store;
   private final PartitionLog log;
   private final MemoryPool producerPool;
+  private final AbortMemory abortMemory;
   private ProducerStates producers;
   private @Nullable RecordDeleter deleter;
   private final LogStrays strays;
@@ -43,6 +44,7 @@ public final class ReplicaLog {
   private ReplicaLog(
       LogStore store, PartitionLog log, MemoryPool producerPool, ProducerStates producers) {
     this.producerPool = producerPool;
+    abortMemory = new AbortMemory(producerPool);
     this.store = store;
     this.log = log;
     this.producers = producers;
@@ -294,6 +296,10 @@ public final class ReplicaLog {
     FreeSpace space = store.getSpace();
     return space.allowsWrite(SpaceUse.REPLICATION)
         || (TopicNames.isInternal(log.getTopic()) && space.allowsWrite(SpaceUse.INTERNAL));
+  }
+
+  AbortMemory getAbortMemory() {
+    return abortMemory;
   }
 
   /** Releases the producer state, and creates the next from the pool that has counted it. */

@@ -26,6 +26,27 @@ record ReplicaStateProvider(ReplicaLog log, PartitionReplica replica) implements
   }
 
   @Override
+  public long reserveAbortMemory() {
+    synchronized (replica) {
+      return log.getAbortMemory().reserveBytes();
+    }
+  }
+
+  @Override
+  public void releaseAbortMemory() {
+    synchronized (replica) {
+      log.getAbortMemory().releaseBytes(log.get(), log.getProducers());
+    }
+  }
+
+  @Override
+  public void handleAbortScan() {
+    synchronized (replica) {
+      log.getProducers().recountTransactionBytes();
+    }
+  }
+
+  @Override
   public Map<Long, SequenceRun> getSequenceRuns() {
     synchronized (replica) {
       return log.getProducers().getSequenceRuns();

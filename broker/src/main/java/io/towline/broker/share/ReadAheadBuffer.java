@@ -301,6 +301,7 @@ final class ReadAheadBuffer {
     try {
       AbortedTransactions aborted =
           read.readsCommitted ? log.getStateProvider().getTransactionOutcomes().aborted() : null;
+      long importCount = log.getSegments().getImportedCompactionCount();
       Records records = log.readCached(read.offset, maxOffset, read.maxBytes, true);
       if (records == null && mayBlock) {
         try (var verified =
@@ -323,7 +324,8 @@ final class ReadAheadBuffer {
       Chunk loaded = read.createChunk(records, aborted);
       replica.getReads().confirmRead(log, read.bounds.leaderEpoch());
       return aborted == null
-              || aborted.equals(log.getStateProvider().getTransactionOutcomes().aborted())
+              || (aborted.equals(log.getStateProvider().getTransactionOutcomes().aborted())
+                  && importCount == log.getSegments().getImportedCompactionCount())
           ? loaded
           : null;
     } catch (ApiException _) {

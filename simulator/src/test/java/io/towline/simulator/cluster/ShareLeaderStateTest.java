@@ -523,7 +523,8 @@ class ShareLeaderStateTest {
             ? new byte[] {AcknowledgementBatch.ACCEPT, AcknowledgementBatch.RENEW}
             : new byte[] {AcknowledgementBatch.RENEW};
     var partition =
-        new AcknowledgedTopic.Partition(0, List.of(new AcknowledgementBatch(firstOffset, 2, types)));
+        new AcknowledgedTopic.Partition(
+            0, List.of(new AcknowledgementBatch(firstOffset, 2, types)));
     var topics = List.of(new AcknowledgedTopic(id.topicId(), List.of(partition)));
     IntFunction<ErrorCode> renewer =
         sessionEpoch -> {

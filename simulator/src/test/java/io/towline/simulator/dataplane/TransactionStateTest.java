@@ -137,17 +137,10 @@ class TransactionStateTest {
         .isEqualTo(ErrorCode.NONE);
   }
 
+  /** T-1162. Only such a range has its transaction's outcome if the later segment is lost. */
   @Test
-  void refusesNewTransactionsWhileTheAbortedOnesOfACompactedLogFillTheMemory() {
-    cluster.setTopicConfig("cleanup.policy", "compact,delete");
-    transactions.setVerificationResult(ErrorCode.NONE);
-    int sequence = 0;
-    while (cluster.awaitError(first.produce(0, -1, createBatch(1, 0, sequence, "a"), 11))
-        == ErrorCode.NONE) {
-      transactions.abortTransaction(1, 0);
-      sequence++;
-      assertThat(sequence).isLessThan(ScriptedBroker.PRODUCER_POOL_BYTES / 24);
-    }
+  void refusesNewTransactionsWhileAbortedOnesAcrossSegmentsFillTheMemory() {
+    int sequence = abortUntilRefused(first.getReplica(0).getLog()::roll);
     assertThat(first.getDirectories().getProducerPool().getUsedBytes())
         .isGreaterThan(ScriptedBroker.PRODUCER_POOL_BYTES / 2);
     assertThat(transactions.readCommitted(0)).isEmpty();
@@ -197,6 +190,65 @@ class TransactionStateTest {
                 .filter(value -> !value.equals("1-" + middleSequence))
                 .toList());
     assertThat(transactions.readCommitted(1)).isEqualTo(expectedValues);
+  }
+
+  /** T-1160. Producer 1's transactions span 100 of the others, which abort a committed key. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void compactsEvictedAbortsInPassesWithinTheMemoryLimit(boolean isCompactedFromStart)
+      throws IOException {
+    cluster.setTopicConfig("cleanup.policy", isCompactedFromStart ? "compact" : "delete");
+    transactions.setVerificationResult(ErrorCode.NONE);
+    var expectedValues = new ArrayList<String>();
+    for (int sequence = 0; sequence < ScriptedBroker.PRODUCER_POOL_BYTES / 16; sequence++) {
+      if (sequence % 100 == 0) {
+        transactions.writeRecord(1, 0, sequence / 100, "a-aborted");
+      }
+      boolean isCommit = sequence % 40 == 0;
+      String value = (char) ('A' + sequence / 40) + (isCommit ? "-committed" : "-aborted");
+      assertThat(cluster.awaitError(first.produce(0, -1, createBatch(2, 0, sequence, value), 11)))
+          .isEqualTo(ErrorCode.NONE);
+      if (isCommit) {
+        transactions.commitTransaction(2, 0);
+        expectedValues.add(value);
+      } else {
+        transactions.abortTransaction(2, 0);
+      }
+      if (sequence % 100 == 99) {
+        transactions.abortTransaction(1, 0);
+        cluster.runFor(1_000);
+      }
+    }
+    transactions.abortTransaction(1, 0);
+    cluster.setTopicConfig("cleanup.policy", "compact");
+    cluster.runFor(ScriptedCluster.FETCH_TIMEOUT_MS);
+
+    PartitionLog log = first.getReplica(0).getLog();
+    for (int passCount = 0; log.getCompaction().cleanOffset() < log.getEndOffset(); passCount++) {
+      assertThat(passCount).isLessThan(100);
+      first.compactLog(Duration.ofDays(2 + 2L * passCount));
+      assertThat(log.getStateProvider().getTransactionOutcomes().aborted().estimateBytes())
+          .isLessThan(ScriptedBroker.PRODUCER_POOL_BYTES * 3 / 4);
+      if (passCount % 10 == 9) {
+        assertThat(transactions.readCommitted(0)).isEqualTo(expectedValues);
+      }
+      cluster.runFor(1_000);
+    }
+
+    assertThat(first.readLog()).noneMatch(value -> value.endsWith("-aborted"));
+    assertThat(transactions.readCommitted(0)).isEqualTo(expectedValues);
+    assertThat(first.getDirectories().getProducerPool().getUsedBytes())
+        .isLessThan(ScriptedBroker.PRODUCER_POOL_BYTES * 3 / 4);
+  }
+
+  @Test
+  void evictsNoAbortedTransactionDuringARewrite() throws InterruptedException {
+    PartitionLog log = first.getReplica(0).getLog();
+    Thread.ofPlatform().start(log.getRewrites().getLock()::lock).join();
+    abortUntilRefused(() -> {});
+    cluster.runFor(5_000);
+
+    assertThat(log.getStateProvider().getTransactionOutcomes().aborted().isUnverified(0)).isFalse();
   }
 
   @Test
@@ -252,6 +304,20 @@ class TransactionStateTest {
     transactions.writeRecord(1, 3, 0, "c1");
     transactions.commitTransaction(1, 4);
     assertThat(transactions.readCommitted(0)).containsExactly("a1", "b2", "c1");
+  }
+
+  /** Returns the sequence of the refused batch. */
+  private int abortUntilRefused(Runnable beforeMarker) {
+    transactions.setVerificationResult(ErrorCode.NONE);
+    int sequence = 0;
+    while (cluster.awaitError(first.produce(0, -1, createBatch(1, 0, sequence, "a"), 11))
+        == ErrorCode.NONE) {
+      beforeMarker.run();
+      transactions.abortTransaction(1, 0);
+      sequence++;
+      assertThat(sequence).isLessThan(ScriptedBroker.PRODUCER_POOL_BYTES / 24);
+    }
+    return sequence;
   }
 
   private void writeUntilStateIsDue() {

@@ -143,12 +143,23 @@ public final class AbortedTransactions {
   }
 
   /** Removes the transactions whose marker's offset satisfies {@code isRemoved}. */
-  public synchronized void removeByMarkerOffset(LongPredicate isRemoved) {
+  public void removeTransactions(LongPredicate isRemoved) {
+    removeRanges(isRemoved, /* keepsUnverified= */ true);
+  }
+
+  /** The same, and also the unverified ranges whose last offset satisfies {@code isRemoved}. */
+  public void removeByMarkerOffset(LongPredicate isRemoved) {
+    removeRanges(isRemoved, /* keepsUnverified= */ false);
+  }
+
+  private synchronized void removeRanges(LongPredicate isRemoved, boolean keepsUnverified) {
     int keptCount = 0;
-    for (LongArrayList offsets : ranges.values()) {
+    for (var entry : ranges.long2ObjectEntrySet()) {
+      LongArrayList offsets = entry.getValue();
+      boolean keepsAll = keepsUnverified && entry.getLongKey() == UNVERIFIED_ID;
       int size = 0;
       for (int index = 0; index < offsets.size(); index += 2) {
-        if (!isRemoved.test(offsets.getLong(index + 1))) {
+        if (keepsAll || !isRemoved.test(offsets.getLong(index + 1))) {
           offsets.set(size++, offsets.getLong(index));
           offsets.set(size++, offsets.getLong(index + 1));
         }

@@ -110,8 +110,14 @@ public final class Compactor {
             policy.deleteRetentionMs());
     try {
       long endOffset = cleanable.getLast().getEndOffset();
-      if (!AbortScan.verifyRange(log, transactions.aborted(), 0, endOffset, isCanceled)) {
-        return false;
+      // The ranges go to the log's state, since a concurrent read may hold the removed records.
+      if (transactions.aborted().findUnverifiedOffset(0) < endOffset) {
+        long maxBytes = log.getStateProvider().reserveAbortMemory();
+        if (!AbortScan.verifyRange(
+            log, transactions.aborted(), 0, endOffset, maxBytes, isCanceled)) {
+          return false;
+        }
+        endOffset = Math.min(endOffset, transactions.aborted().findUnverifiedOffset(0));
       }
       KeyScan.Result keys =
           new KeyScan(
@@ -144,6 +150,8 @@ public final class Compactor {
       hasMalformedBatch = true;
       LOG.warn("Cannot compact {}: {}", log.getDirectory(), e.getMessage());
       return false;
+    } finally {
+      log.getStateProvider().releaseAbortMemory();
     }
   }
 

@@ -85,7 +85,7 @@ final class MarkerFilter {
    */
   void removeAbortedRanges() {
     if (!removedAbortOffsets.isEmpty()) {
-      aborted.removeByMarkerOffset(removedAbortOffsets::contains);
+      aborted.removeTransactions(removedAbortOffsets::contains);
     }
   }
 

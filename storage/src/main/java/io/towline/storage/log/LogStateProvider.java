@@ -23,6 +23,17 @@ public interface LogStateProvider {
   /** Durably saves what the state needs of the committed records, before a pass removes them. */
   default void prepareCompaction() throws IOException {}
 
+  /** Returns the bytes that a compaction pass may add to the aborted transactions. */
+  default long reserveAbortMemory() {
+    return Long.MAX_VALUE;
+  }
+
+  /** Ends the reservation of {@link #reserveAbortMemory}, if any, after the pass. */
+  default void releaseAbortMemory() {}
+
+  /** Called when an {@link AbortScan} has added aborted transactions. */
+  default void handleAbortScan() {}
+
   /** Returns the known producers, by id. */
   default Map<Long, SequenceRun> getSequenceRuns() {
     return Map.of();

@@ -227,7 +227,9 @@ public final class StrayComparison {
 
   private void matchBatch(RecordBatch batch, TransactionOutcomes outcomes) {
     boolean isCommitted =
-        batch.endOffset() <= outcomes.lastStableOffset() && !outcomes.aborted().contains(batch);
+        batch.endOffset() <= outcomes.lastStableOffset()
+            && !(batch.isTransactional() && outcomes.aborted().isUnverified(batch.baseOffset()))
+            && !outcomes.aborted().contains(batch);
     for (RecordCursor record = batch.openCursor(); record.next(); ) {
       long offset = record.offset();
       lastRecords.computeIfPresent(

@@ -30,4 +30,16 @@ class AbortedTransactionsTest {
     assertThat(aborted.findFirstOffset(1, 5)).isEqualTo(5);
     assertThat(aborted.isUnverified(5)).isFalse();
   }
+
+  @Test
+  void keepsTheUnverifiedOffsetsThatEndAtARemovedMarker() {
+    var aborted = new AbortedTransactions();
+    aborted.markUnverifiedBelow(10);
+    aborted.addRange(1, 5, 9);
+
+    aborted.removeTransactions(offset -> offset == 9);
+
+    assertThat(aborted.findFirstOffset(1, 5)).isEqualTo(AbortedTransactions.NOT_ABORTED);
+    assertThat(aborted.isUnverified(0)).isTrue();
+  }
 }
