@@ -244,6 +244,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Independent test of the fixes for providers, files, certificates and quotas](checks/provider-and-file-fixes.md)
 - [Independent test of the data path](checks/storage-0.4.0.md)
 - [Independent test of the fixes of full volumes and checksums](checks/full-volume-and-checksum-fixes.md)
+- [Independent test of five remaining fixes, changed tests and the known issues](checks/remaining-fixes-and-removed-tests.md)
 - [Independent test of swaps and rollbacks](checks/swap-0.4.0.md)
 - [Independent check of tiered storage](checks/tiered-0.4.0.md)
 

@@ -21,7 +21,6 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 - After a rollback, a stock controller did not end four reassignments. One all-stock control did not show that, although stock is known to do so after a new target ([check](../checks/relays-0.4.0.md)).
 - A delegation-token case of `SecuredClusterTest` timed out once with an authorizer plug-in and a principal builder. That was not traced.
 - `towline train` failed once on saturated cores, after an election. A broker once exited after a pause as its tester's shell ended, without a kept log.
-- Two outages in docs/known-issues.md have no bug id or expected-to-fail test: nothing expires by age after a start, and writes wait for many copies.
 
 ## Since 0.4.0
 
@@ -30,12 +29,33 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 - Just after its restart beside stock replicas, a Towline broker answered four retries of older batches of a deleted range with OUT_OF_ORDER_SEQUENCE_NUMBER ([check](../checks/order-and-rollback-fixes.md)).
   That is probably the limit of a described producer state. It was neither confirmed nor compared with 0.4.0.
 - While a broker without replicas was paused, a Java admin client got TOPIC_ALREADY_EXISTS within a second of that topic's acknowledged deletion, in 1 of 5 runs under heavy load. That was not traced.
-- `RecoveryFiles.saveStateDurably` repeats without a limit while deletions overlap it. By reading, continuous deletions in one log could hold a disk thread; 282 saves beside deletions did not.
-- No independent test has covered 66d2c5238, 115297024, 355bbdf43, 614b4e35d or bb40e0448, other than by a rerun of the scripts that found their bugs.
+- [Three regressions](../checks/remaining-fixes-and-removed-tests.md#finds) have no bug id or test: an unchecked TLS store after a failed load, starved consumers under a changing quota, and a broker that stays with a slow follower.
+- An independent test has only read bb40e0448. Only the script that found its bug has run against it.
 - The fault harness has no Java client before 3.9, and no transactions beside stock brokers.
 
-## Bugs of the status page and the tools without a test
+## Known issues without an expected-to-fail test
 
+Towline's code decides these entries of docs/known-issues.md. The next section has those at the limits.
+
+| Entry | Nearest test, which passes |
+|---|---|
+| No reads without the quorum and two followers ([R-202](../bugs/replication/R-202-deposed-leader-serves-deleted-records.md)), and DeleteRecords without followers ([R-580](../bugs/replication/R-580-one-failure-stops-reads.md)) | `ReadLeaseTest` requires both refusals |
+| A deleted topic's name is blocked ([R-581](../bugs/replication/R-581-killed-voter-blocks-name.md)) | `NameReuseBarrierTest.refusesAfterAnUnprovenExitUntilTheBrokerReturns` |
+| Nothing expires by age after a start, which has no bug id | `ClusterClocksTest.expiresNothingUntilAnUnreachablePeerIsUnregistered` |
+| A repair waits for a reliable peer ([D-560](../bugs/storage/D-560-repair-imports-lost-records.md)) | `CompactedRepairTest.refusesAPeerWithUnreliableGapsThatLacksALastValue` |
+| A jittering link causes no handover ([Q-800](../bugs/quorum/Q-800-load-causes-slow-link-handover.md)) | `SlowLeaderTest.sendStallsOfALoadedLeaderCauseNoHandover` |
+| A delayed commit on an open connection runs, and kafka-go's rewind is refused ([T-70](../bugs/transactions/T-070-sarama-rewind.md)) | `DelayedRequestTest.clientsThatCommitOnceRewindAfterAMoveAndAfterAnotherClientsCommit` |
+| A valid transaction of a KIP-848 application is aborted ([T-84](../bugs/transactions/T-084-commit-of-regained-partition.md)) | `ConsumerGroupTest.refusesOneTransactionOfAnExpiredMemberUnlessItHasFetchedOffsets` |
+| The leaders of kafkajs's topics stay unbalanced ([R-603](../bugs/replication/R-603-kafkajs-prevents-returns.md)) | `PlannedOperationsTest.leadershipsReturnFromBrokersThatAreExemptForAnotherTopic` |
+| No start without free bytes ([D-650](../bugs/storage/D-650-no-start-on-full-volume.md)) | None is named; the expected failure is for inodes |
+| Writes wait for many copies from stock, which has no bug id | None is named |
+| A former streams group has no visible offsets on 4.0 ([T-1100](../bugs/transactions/T-1100-second-swap-revives-groups.md)) | None |
+
+These checks [were lost when tests changed](../checks/remaining-fixes-and-removed-tests.md#changed-tests):
+
+- The end of a former coordinator's listing 60 s after a move to stock.
+- A bound on the attempts of a listing without duplicates after a restart.
+- The snapshot that a strict leader offers to a sender from before its first snapshot's epoch.
 
 ## Outages at the limits without a test
 
