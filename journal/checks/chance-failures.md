@@ -26,7 +26,7 @@ twice each before the fix, and six times each at 5a053851. Two mixed runs failed
 | `plain-2` stayed offline (CI) | By its offsets, a last leader below the minimum ISR had a diverged tail | The controller [decides that case](../decisions/controller/log-comparison.md#the-last-epoch-that-could-commit) |
 | `reader order` in `compacted-0` (CI) | The checker accepted a gap only if a final read showed the superseding record, and the final reads never ran. Five passing histories, stripped of those reads, gave 0, 3, 25, 545 and 639 such violations. The CI history itself could not be checked | Without final reads, every acknowledged or read record can supersede. The five then violate only `recovery` |
 | `end offset only grows`: 1,907, then 1,857 | A stock leader began its epoch at 1,907 with a high watermark of 1,857. Stock reads that before it checks that it has reached the epoch's start, and a fetch can come in between. Its next reply was 1,907 | Counted, for the first reply of a stock leader's epoch only |
-| Seven records got `UNKNOWN_SERVER_ERROR` | The outage outlasted the retention of 30 s. A stock leader had emptied its log, a Towline replica restarted from that, took over, and could not tell whether the retries were stored. That refusal is [documented](../../docs/design/replication.md#idempotent-producers) | Counted, only for that message, and if stock led the partition between the end of the record's retention and the refusal |
+| Seven records got `UNKNOWN_SERVER_ERROR` | The outage outlasted the retention of 30 s. A stock leader had emptied its log, a Towline replica restarted from that, took over, and could not tell whether the retries were stored. That refusal is [documented](../../docs/design/replication.md#idempotent-producers) | Counted, only for that message, and if stock led the partition between the end of the record's retention and the refusal. [C-400](../bugs/testing/C-400-unverified-exemptions.md) removed that, and [the failure returned](#a-retry-of-a-batch-that-only-stock-had) |
 | `one record per offset`, in one of four more mixed runs at 684ebd5e | A stock follower [kept the state of a diverged record](../bugs/replication/R-014-deleted-divergence.md) that retention had passed, and confirmed its retry with the old offset | Counted, only if stock led after the record's retention and the record was read at a later offset. Otherwise the run still fails |
 
 With the new checker, the three failed histories pass.
@@ -89,6 +89,27 @@ The other swap tests have no authorizer, use the super user, or send no request 
 
 An independent reading of 3f0c67780 found its exemption for M-990 narrow: each repetition needs its own entry in a stock controller's log, and the final checks are unchanged.
 
+## A retry of a batch that only stock had
+
+The mixed variant of `RandomFaultTest` failed once at ee1f05cb1 on an overloaded machine: ten records of one batch, sequences 849 to 858, got `UNKNOWN_SERVER_ERROR`.
+The replicas of `retention_only-1` were 102 (Towline), 103 and 104 (stock). All brokers were killed, and the partition had no leader for most of its retention of 30 s.
+
+| Time | Event |
+|---|---|
+| 17:08:10.4 | 104 leads in epoch 3. 102 ends at offset 3,234, and is outside the ISR |
+| About 17:08:12 | 104 stores and commits the batch at 3,249 to 3,258, and a consumer reads it. 104 is partly cut off, and the producer gets no response |
+| 17:08:13.8 | 104 deletes those offsets, whose timestamps are 34 s old |
+| 17:08:15.5 | 102 restarts at 104's start offset, 3,268, with its description of the producers |
+| 17:08:16.5 | 102 leads in epoch 4, and refuses the retry 4 s later |
+
+That is the documented refusal of [M-33](../bugs/migration/M-033-retry-after-copy-from-stock.md), which also shows why the description cannot confirm the batch. No Towline replica ever had it.
+It is no regression: neither the classification nor the lookup has changed since fa8f53d80, and the same refusal failed a run before 0.4.0.
+The checker now verifies that cause ([C-1170](../bugs/testing/C-1170-documented-refusal-fails-run.md)).
+
+A separate script confirmed the run's attributions to stock. Broker 104 appended all 273 second copies, in the three partitions for which it logged sequence errors.
+Brokers 103 and 104 gave all 1,381 answers of `OFFSET_OUT_OF_RANGE`, and 103 the four outdated end offsets. The report names R-203 for all of these,
+but some of the former came from a lagging stock follower that had never led that partition. The ten violations of the producer order were not traced separately.
+
 ## What can still fail
 
 - Some tests promise that nothing moves with the default timeouts: `PausedVoterTest`, `StalledDiskTest`, the leader epochs of `ControllerSwapTest`, and
@@ -97,7 +118,7 @@ An independent reading of 3f0c67780 found its exemption for M-990 narrow: each r
 - `RandomFaultTest` can meet what remains of [R-8](../bugs/replication/R-008-diverged-tail-wins.md), where no election is safe. It demanded a recovery without an operator there, which no controller can give.
   `DivergenceOperator` now sends the documented unclean election, only after the controller's warning about diverged tails, and fails the run if that warning's own epochs or high watermarks decide the case.
   The run can still fail if the fault also restored a volume and that election takes the wrong tail, or on the waits of R-46 and R-47.
-  An outage of over 2 minutes fails it too, and so would the refusal of a deleted batch's retry if it met `RetryingProducer`.
+  An outage of over 2 minutes fails it too, and so would the refusal of a deleted batch's retry if it met `RetryingProducer` or lacked the evidence of [C-1170](../bugs/testing/C-1170-documented-refusal-fails-run.md).
 
 ## Simulator and unit tests
 

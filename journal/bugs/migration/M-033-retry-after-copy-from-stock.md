@@ -10,6 +10,9 @@
 expired producers, until it copies a batch of that producer. An earlier sequence gets UNKNOWN_SERVER_ERROR, like an evicted producer's retry. A confirmation could lose
 it: stock also describes uncommitted batches, and accepts any first sequence. Refusing by timestamps, without the request, would refuse every new producer that writes event times.
 
+That holds even for a batch that ends at the described sequence while the leader has no uncommitted record. In the case of [R-14](../replication/R-014-deleted-divergence.md), stock 4.4.0 described
+the sequence and timestamp of a diverged batch that was never committed. Only the partition's past leaders could exclude that, and a broker does not keep them.
+
 **Test:** `LateRetryTest.refusesRetryOfBatchThatStockDeletedBeforeTheCopy`.
 
 **Cost:** One round trip for each restart at a stock leader's start offset, and 48 bytes for each producer without a record in the log. The retry fails, although its batch is stored.
