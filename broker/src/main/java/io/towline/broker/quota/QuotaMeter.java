@@ -31,13 +31,13 @@ final class QuotaMeter {
     this.ratePerSecond = ratePerSecond;
   }
 
-  /** A new rate empties the queue, whose deadlines and share derive from the previous one. */
+  /** A rise that leaves no debt empties the queue, whose deadlines derive from the former debt. */
   synchronized void setRate(double newRatePerSecond, long nowNanos) {
     bucket.setRate(newRatePerSecond, nowNanos);
-    if (newRatePerSecond != ratePerSecond) {
-      ratePerSecond = newRatePerSecond;
+    if (newRatePerSecond > ratePerSecond && bucket.getDelayMs(nowNanos) == 0) {
       fetchQueue = null;
     }
+    ratePerSecond = newRatePerSecond;
   }
 
   /**

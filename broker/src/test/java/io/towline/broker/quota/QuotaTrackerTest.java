@@ -113,8 +113,9 @@ final class QuotaTrackerTest {
         .isBetween(100L * durationMs, 100L * (durationMs + 31_000) + batchBytes);
   }
 
-  @Test
-  void raisedQuotaEndsTheWaitForDisconnectedConsumers() {
+  @ParameterizedTest
+  @CsvSource({"1000000, true", "1001, false", "999, false"})
+  void onlyARiseThatEndsTheDebtEmptiesTheQueue(int newRate, boolean isAllowanceExpected) {
     setQuota(List.of(createClient(null)), 1000);
     QuotaTracker.Limit limit = findLimit("alice", "app");
     tracker.charge(limit, 40_000, 0);
@@ -124,9 +125,13 @@ final class QuotaTrackerTest {
       }
     }
 
-    var raised = new QuotaTracker.Limit(limit.account(), 1_000_000);
+    var changed = new QuotaTracker.Limit(limit.account(), newRate);
+    tracker.charge(changed, 0, 0);
 
-    assertThat(tracker.getAllowance(raised, new QuotaFetcher(), 0)).isPositive();
+    // The first debt has ended by then, but the queue's deadlines have not.
+    long laterNanos = MILLISECONDS.toNanos(31_000);
+    assertThat(tracker.getAllowance(changed, new QuotaFetcher(), laterNanos) > 0)
+        .isEqualTo(isAllowanceExpected);
   }
 
   @Test

@@ -55,8 +55,9 @@ public final class TlsContext {
   @GuardedBy("this")
   private List<Object> loadedRevision;
 
+  /** The TLS settings of the latest reload if that has failed. */
   @GuardedBy("this")
-  private boolean hasReloadFailed;
+  private @Nullable Map<String, String> failedSettings;
 
   @GuardedBy("this")
   private boolean hasDynamicStores;
@@ -134,9 +135,12 @@ public final class TlsContext {
     List<Object> revision = getRevision(config);
     if (!revision.equals(loadedRevision)) {
       loadedRevision = revision;
-      hasReloadFailed = !tryReload(config, isDynamic && !hasDynamicStores);
+      Map<String, String> settings = selectTlsSettings(config);
+      // A file that changes under the same settings is no part of the start-up.
+      boolean isStartUp = isDynamic && !hasDynamicStores && !settings.equals(failedSettings);
+      failedSettings = tryReload(config, isStartUp) ? null : settings;
     }
-    hasDynamicStores |= isDynamic && !hasReloadFailed;
+    hasDynamicStores |= isDynamic && failedSettings == null;
   }
 
   @GuardedBy("this")
@@ -160,12 +164,7 @@ public final class TlsContext {
   /** Returns values that differ whenever loading again could give another result. */
   private List<Object> getRevision(Config config) {
     var revision = new ArrayList<Object>();
-    new TreeMap<>(config.values())
-        .forEach((key, value) -> {
-          if (key.contains("ssl.")) {
-            revision.add(Map.entry(key, value));
-          }
-        });
+    revision.add(selectTlsSettings(config));
     for (Setting<String> setting : STORE_FILES) {
       Listeners.getListenerConfig(config, listenerName)
           .find(setting)
@@ -173,6 +172,12 @@ public final class TlsContext {
           .ifPresent(file -> revision.add(List.of(file.lastModified(), file.length())));
     }
     return revision;
+  }
+
+  private static Map<String, String> selectTlsSettings(Config config) {
+    var settings = new TreeMap<>(config.values());
+    settings.keySet().removeIf(key -> !key.contains("ssl."));
+    return settings;
   }
 
   private Contexts loadReplacement(Config nodeConfig) {

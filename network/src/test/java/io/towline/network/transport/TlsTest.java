@@ -378,6 +378,26 @@ final class TlsTest {
   }
 
   @Test
+  void checksAStoreWhoseFileAppearsAfterTheStart() throws Exception {
+    Map<String, String> file = createConfig("inline", issueCertificate("node", TestNode.HOST));
+    X509Bundle other =
+        new CertificateBuilder()
+            .subject("CN=other")
+            .notAfter(expiry.plusSeconds(1))
+            .buildIssuedBy(authority);
+    Map<String, String> dynamic = createConfig("PEM", other);
+    try (var node = new TestNode(file)) {
+      var tls = new TlsContext(node.createConfig(file), "CONTROLLER", SecurityProtocol.SSL, true);
+      Files.delete(Path.of(dynamic.get("ssl.keystore.location")));
+      tls.reloadIfChanged(node.createConfig(dynamic), /* isDynamic= */ true);
+
+      tls.reloadIfChanged(node.createConfig(createConfig("PEM", other)), /* isDynamic= */ true);
+
+      assertThat(tls.findCertificateExpiry()).contains(expiry);
+    }
+  }
+
+  @Test
   void answersCloseNotifyOnAnOpenTcpConnection() throws Exception {
     Map<String, String> config = createConfig("PEM", issueCertificate("node", TestNode.HOST));
     config.put("ssl.client.auth", "none");
