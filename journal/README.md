@@ -242,6 +242,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Independent test of the balancer, snapshot and status page fixes](checks/balancer-and-status-page-fixes.md)
 - [Independent test of the large-batch and deadline fixes](checks/large-batch-and-deadline-fixes.md)
 - [Independent test of the fixes for providers, files, certificates and quotas](checks/provider-and-file-fixes.md)
+- [Independent test of the fixes of reused group ids, DeleteRecords and keep-alive](checks/keep-alive-and-group-id-fixes.md)
 - [Independent test of the data path](checks/storage-0.4.0.md)
 - [Independent test of the fixes of full volumes and checksums](checks/full-volume-and-checksum-fixes.md)
 - [Independent test of five remaining fixes, changed tests and the known issues](checks/remaining-fixes-and-removed-tests.md)
