@@ -51,3 +51,14 @@ Two further comparisons separated them. The produce p99 was 264, 225, 229 and 18
 | That without cef1abd24, alternating with it | 409, 376, 334, 369, 385 | 102, 143, 73, 79, 107 | 170, 200, 161, 132, 178 |
 
 The last broker's p99 is 0.4.0's again. The produce p99 was worse in three of four pairs, but the ranges overlap, and the next five clusters had 0.4.0's median. cef1abd24 has neither a cost nor a gain at this size.
+
+## After the fixes of K14 to K22
+
+fa8f53d80 and a03350eb8 alternated three times, with seven rebalances in each cluster. The host was contended in fa8f53d80's first two runs. No acknowledged record was missing, and no cost shows.
+[D-310](../bugs/storage/D-310-damage-after-verification.md) has the one measured cost, in reads from segments.
+
+| Each cluster's median | fa8f53d80 | a03350eb8 |
+|---|---|---|
+| Rebalance | 623, 483, 374 | 401, 394, 367 |
+| Probe on the last broker, p99 | 217, 156, 85 | 145, 150, 108 |
+| Produce p99 | 282, 303, 191 | 224, 207, 172 |

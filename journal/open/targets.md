@@ -13,15 +13,28 @@ These replace the rows below that have the same subject. [306 brokers](../measur
 | Their burst no longer than in 0.3.0 | Missed | 610 against 525 ms; 0.4.0 took 840 | c6f1ce232 |
 | 300 stock brokers: last broker's p99 2x, duration 1x | Not measured | Their pacing is unchanged, and had missed both | |
 | 18 stock brokers: 1x for both | Within the noise, in one cluster | 0.94x and 1.08x | |
-| 1,008 Towline brokers: twice the limit | Missed | 3.6 s, or 7.5 times | f927f3228 |
+| 1,008 Towline brokers: twice the limit | Missed | 3.3 s, or about 7 times, [in one cluster](../measurements/zone-partition-at-1008-brokers.md) | 05e218de2 |
 | 300 Towline brokers: twice the limit; acknowledged p99 4x; last broker's p99 20x | Missed | 2.3 s; 2.3x; 9.6x, on 306 brokers that shared machines | 0ec22ab35 |
 | A lost zone of 1,008 brokers: no exit, second election or operator, and every record read back | Met in one run | | d9b009703 |
 | Its longest produce latency 5 s; full ISRs in 20 s | Missed | 6.0 s; 89 s | d9b009703 |
 | Another broker's failover meanwhile: 2 s | Met by the controller's log | Fenced after 0.4 s | d9b009703 |
-| A rack's restart at 1,008 brokers | Missed | All were released, but the controller changed once, and producers waited 5.5 s. That run lacked the fix of Q-800 | f927f3228 |
+| A rack's restart at 1,008 brokers | Missed | No exit, election or loss, but `safe-to-stop` had not approved it, and transactions waited 12.7 s | 05e218de2 |
+| A zone's partition at 1,008 brokers; transactions and groups during a zone's failures | Met in one run, apart from the ISRs | Nothing was lost or repeated. Up to 300 ISRs stayed incomplete beside slow machines, and the produce latencies were lost | 05e218de2 |
+| An hour of load, churn and faults leaves the resources level | Met for the heap and threads | [105 faults](../checks/limits-and-soak.md). Descriptors rose with the segments, deleted topics left strays, and direct memory was not measured | fa8f53d80 |
+| Cluster-wide overload moves no leadership | Missed | None moved under four kinds of load. Large records moved some in 2 of 3 runs, which returned by themselves | fa8f53d80 |
+| Every partition returns after an outage of all brokers | Met | Five outages at 11,000 replicas | fa8f53d80 |
+| 10,000 replicas and 50,000 connections under faults | Met with 12,000 connections | The machine's descriptor limit allowed no more | fa8f53d80 |
 | No reproduction that passed on 0.4.0 fails | Missed | `known/listing-after-pause` fails. In all, 359 of 392 adapted cases pass, without the three of `zones`; one lacked its earlier release | d9b009703 |
 | K12 | Partly met | Its three cases pass. [Q-740](../bugs/quorum/Q-740-atomic-steps-are-unbounded.md) and [Q-643](../bugs/quorum/Q-643-zone-loss-at-scale.md) are open | ace2b3bf5 |
 | K13 | Met on simulated brokers | Its three cases and the three scale failures pass, once each | 8e4c9db6d |
+| K14 | Met, up to a limit | Its three cases pass. A stored batch above a quarter of the heap stops its own partition ([R-646](../bugs/replication/R-646-large-batch-stops-replication.md)) | dce099dec |
+| K15 | Partly met | Its cases pass. Parts of [R-62](../bugs/replication/R-062-isolated-leader-names-itself.md) and [D-661](../bugs/storage/D-661-one-directory-delays-others.md) are open | 113e445fb |
+| K16 | Partly met | Its cases pass. The fix of [D-152](../bugs/storage/D-152-foreign-writer-fills-volume.md) was undone, and parts of D-650 to D-652 are open | 41db3ef8a |
+| K17 | Met, apart from two items | Its eight cases pass. R-660 was not reproduced, and the fix of R-9's repeated cancellation was undone | ef2ac0810 |
+| K18 | Met | Its seven cases pass, and 1,000 random topologies get stock's counts | 583c833fa |
+| K19, K20 | Met | Their cases pass, and differential tests compare PEM and JAAS forms with stock | d98febf88 |
+| K21 | Partly met | [T-686](../bugs/transactions/T-686-flink-fills-transactional-ids.md) has no attempt, and a part of N-29 is open | def4f2185 |
+| K22 | Met | An independent test checked each row in Chromium | 610e95e6f |
 
 ## Known losses
 
