@@ -9,7 +9,7 @@
 - **The order of the tombstones:** 4.4.0 fails at a tombstone of another type than the group that it holds. So `ReusedGroupId` deletes the present group, then the former one, and writes the present one again, in one batch.
   A shard below its minimum ISR does that at its next load. A group too large for a batch is never rewritten, and each load ignores the former records.
 - **Cost:** A load keeps a second copy of each live key other than offsets', and `checkpoint` reads `__consumer_offsets` up to twice more. Neither was timed.
-  By reading, a share or streams group that 0.4.0 has already revived loses the records from before its id's reuse, as on stock, unless that reuse's tombstone has expired. Such a share group starts at `share.auto.offset.reset`.
+  It also erased the state of groups that 0.4.0 had revived. [T-1190](T-1190-upgrade-erases-share-positions.md) fixes that, and keeps a share group whose successor was deleted; the table below predates it.
 - **Test:** `ReusedGroupIdTest`, for each pair of types. The case that showed the bug passes.
 
 Random operations on 80 ids, compared before and after each swap of one combined node:

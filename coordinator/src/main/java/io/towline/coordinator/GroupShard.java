@@ -40,6 +40,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The groups and offsets of one partition of {@code __consumer_offsets}: a deterministic state
@@ -47,6 +49,7 @@ import java.util.function.BiFunction;
  * {@link ShardContext}. It refuses by throwing {@link ApiException}.
  */
 public final class GroupShard implements Shard {
+  private static final Logger LOG = LoggerFactory.getLogger(GroupShard.class);
   private static final int GROUP_NOT_FOUND_COMMIT_VERSION = 9;
 
   private final ShardContext context;
@@ -93,13 +96,23 @@ public final class GroupShard implements Shard {
   /** It repeats loaded records, so it must precede every change of the group. */
   private void deleteOutdatedRecords(ReusedGroupId reusedId) {
     ShardHost host = context.getHost();
-    if (reusedId.estimateRepairBytes() > host.getMaxRecordBytes() || !host.checkWritable()) {
-      // Each load ignores those records anyway.
+    Group group = groups.get(reusedId.groupId());
+    // Offsets take precedence over a share group, which stock would serve after a repair.
+    boolean isRepairable =
+        !(group instanceof ClassicGroup && reusedId.hasShareGroup())
+            && reusedId.estimateRepairBytes() <= host.getMaxRecordBytes()
+            && host.checkWritable();
+    LOG.warn(
+        "The group id {} was used by several group types. Loaded type: {}. {} {} outdated records.",
+        reusedId.groupId(),
+        group == null ? "none" : group.createListEntry().groupType(),
+        isRepairable ? "Deleting" : "Ignoring",
+        reusedId.outdatedKeys().size());
+    if (!isRepairable) {
       return;
     }
     reusedId.visitRepairRecords(context::writeEncoded);
-    if (reusedId.currentRecords().isEmpty()
-        && groups.get(reusedId.groupId()) instanceof ClassicGroup classic) {
+    if (reusedId.currentRecords().isEmpty() && group instanceof ClassicGroup classic) {
       // Stock returns no offsets of a group whose last record is a tombstone.
       classic.persistGroup();
     }

@@ -15,8 +15,10 @@ import io.towline.coordinator.record.OffsetKey;
 import io.towline.coordinator.record.OffsetValue;
 import io.towline.coordinator.record.RecordType;
 import io.towline.coordinator.record.ShareEpochValue;
+import io.towline.coordinator.record.ShareTopicsValue;
 import io.towline.coordinator.record.StockGroupReplay;
 import io.towline.coordinator.record.StreamsEpochValue;
+import io.towline.coordinator.record.TargetAssignmentValue;
 import io.towline.coordinator.record.TargetEpochValue;
 import io.towline.coordinator.shard.Coordinator;
 import io.towline.protocol.message.group.ListGroupsResponse;
@@ -32,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A release that skips the records of a group has given its id to a group of another type. */
 class ReusedGroupIdTest {
@@ -114,6 +117,87 @@ class ReusedGroupIdTest {
     assertThat(harness.run(shard -> shard.describeConsumerGroup(GROUP)).resultNow().members())
         .isEmpty();
     assertThat(describeLastBatch()).containsExactly("-2", "-6", "-3", "-5", "+3", "+6");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsThePartitionsOfAShareGroupWhoseSuccessorWasDeleted(boolean hasLaterRecord) {
+    writeShareGroupWithState();
+    writeGroup("classic");
+    harness.writeRecord(RecordType.CLASSIC_GROUP, KEY, null);
+    if (hasLaterRecord) {
+      writeGroup("share");
+    }
+
+    harness.failOver();
+
+    assertThat(describeLastBatch()).containsExactlyInAnyOrder("-2", "-6", "-3", "+11", "+15");
+    int batchCount = harness.getBatches().size();
+    harness.failOver();
+    assertThat(harness.getBatches()).hasSize(batchCount);
+    assertThat(
+            harness.run(shard -> shard.getShareGroups().listInitializedTopics(GROUP)).resultNow())
+        .extracting(ShareTopicsValue.Topic::topicId)
+        .containsExactly(TOPIC_ID);
+  }
+
+  @Test
+  void deletesAShareGroupWithStateOnceIfItsSuccessorExists() {
+    writeShareGroupWithState();
+    writeGroup("classic");
+
+    harness.failOver();
+
+    assertThat(listGroupTypes()).containsExactly("classic");
+    harness.writeRecord(RecordType.CLASSIC_GROUP, KEY, null);
+    harness.failOver();
+    assertThat(listGroupTypes()).isEmpty();
+  }
+
+  @Test
+  void writesNoShareGroupOverTheOffsetsOfItsSuccessor() {
+    writeShareGroupWithState();
+    harness.writeRecord(RecordType.CLASSIC_GROUP, KEY, null);
+    writeOffset();
+    int batchCount = harness.getBatches().size();
+
+    harness.failOver();
+
+    assertThat(listGroupTypes()).containsExactly("classic");
+    assertThat(harness.getBatches()).hasSize(batchCount);
+  }
+
+  @Test
+  void keepsTheTopologyOfAStreamsGroupThatWasServedAgain() {
+    writeGroup("streams");
+    harness.writeRecord(RecordType.CLASSIC_GROUP, KEY, null);
+    harness.writeRecord(
+        RecordType.STREAMS_EPOCH, KEY, new StreamsEpochValue(2, 0, -1, null, -1, -1));
+
+    harness.failOver();
+    harness.failOver();
+
+    assertThat(listGroupTypes()).containsExactly("streams");
+  }
+
+  @Test
+  void keepsTheSubscriptionOfAMemberThatWasServedAgain() {
+    var memberKey = new MemberKey(GROUP, "member");
+    writeGroup("consumer");
+    harness.writeRecord(
+        RecordType.MEMBER,
+        memberKey,
+        new MemberValue(null, null, "client", "host", List.of(TOPIC), "", 1000, null, null));
+    writeGroup("classic");
+    harness.writeRecord(
+        RecordType.TARGET_ASSIGNMENT, memberKey, new TargetAssignmentValue(List.of()));
+
+    harness.failOver();
+    harness.failOver();
+
+    assertThat(harness.run(shard -> shard.describeConsumerGroup(GROUP)).resultNow().members())
+        .singleElement()
+        .satisfies(member -> assertThat(member.subscribedTopicNames()).containsExactly(TOPIC));
   }
 
   @Test
@@ -222,6 +306,13 @@ class ReusedGroupIdTest {
             RecordType.STREAMS_EPOCH, KEY, new StreamsEpochValue(1, 0, -1, null, -1, -1));
       }
     }
+  }
+
+  private void writeShareGroupWithState() {
+    writeGroup("share");
+    var topic = new ShareTopicsValue.Topic(TOPIC_ID, TOPIC, new int[] {0});
+    harness.writeRecord(
+        RecordType.SHARE_TOPICS, KEY, new ShareTopicsValue(List.of(), List.of(topic), List.of()));
   }
 
   private void writeOffset() {

@@ -33,7 +33,8 @@ public class LatestRecords {
 
   private final PendingWrites<ByteBuffer, Value> pending = new PendingWrites<>();
 
-  private final GroupKeyIndex groupKeys = new GroupKeyIndex();
+  private final Map<ByteBuffer, Value> outdatedValues = new HashMap<>();
+  private final GroupKeyIndex groupKeys = new GroupKeyIndex(this::outdateValue, this::restoreValue);
   private final Set<String> uncertainNames = new HashSet<>();
   private long recordCount;
   private int batchEpoch;
@@ -124,12 +125,13 @@ public class LatestRecords {
       }
       recordCount++;
       if (!batch.isTransactional()) {
-        groupKeys.addRecord(key, value == null, this::removeValue);
+        groupKeys.addRecord(key, value == null);
       }
       // Keys and values are copied, because a slice would keep its whole read buffer in memory.
       if (value == null) {
         pending.removeKey(key);
-        removeValue(key);
+        getOrCreateValues(key).remove(key);
+        outdatedValues.remove(key);
       } else if (batch.isTransactional()) {
         pending.addWrite(batch.producerId(), copyBuffer(key), copyValue(value));
       } else {
@@ -173,8 +175,12 @@ public class LatestRecords {
     return reusedIds;
   }
 
-  private void removeValue(ByteBuffer key) {
-    getOrCreateValues(key).remove(key);
+  private void outdateValue(ByteBuffer key) {
+    outdatedValues.put(key, Objects.requireNonNull(getOrCreateValues(key).remove(key)));
+  }
+
+  private void restoreValue(ByteBuffer key) {
+    getOrCreateValues(key).put(key, Objects.requireNonNull(outdatedValues.remove(key)));
   }
 
   private Map<ByteBuffer, Value> getOrCreateValues(ByteBuffer key) {
