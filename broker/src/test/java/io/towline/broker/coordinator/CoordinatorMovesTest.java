@@ -56,6 +56,18 @@ class CoordinatorMovesTest {
     assertThat(selectPartitions(0)).isEmpty();
   }
 
+  /** Broker 3 is stock: its registration has no Towline feature. */
+  @Test
+  void listsAPartitionForOneOverlapPeriodAfterItsMoveToStock() {
+    electLeaders(1);
+    assertThat(selectPartitions(OVERLAP_MS)).containsOnlyKeys(1);
+
+    electLeaders(3);
+
+    assertThat(selectPartitions(59_999)).isEqualTo(Map.of(3, List.of(0)));
+    assertThat(selectPartitions(60_000)).isEmpty();
+  }
+
   @Test
   void listsAPartitionThatHadNoLeader() {
     electLeaders(Partition.NO_LEADER);

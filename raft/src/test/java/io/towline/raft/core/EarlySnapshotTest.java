@@ -51,7 +51,7 @@ class EarlySnapshotTest {
             List.of(new SnapshotFile(end, 1000)),
             LogTail.EMPTY);
 
-    FetchDecision decision = decideResponse(log, version, highWatermark);
+    FetchDecision decision = decideResponse(log, version, highWatermark, /* isStrict= */ false);
 
     if (isSnapshotExpected) {
       assertThat(
@@ -70,9 +70,9 @@ class EarlySnapshotTest {
 
   // journal/bugs/quorum/Q-801-returning-zone-downloads-snapshots.md
   @ParameterizedTest
-  @CsvSource({"0, true", "9, true", "10, false"})
+  @CsvSource({"0, false, true", "9, false, true", "10, false, false", "0, true, false"})
   void leaderServesItsLogToASenderFromBeforeItsFirstSnapshotsEpoch(
-      long startOffset, boolean isLogExpected) {
+      long startOffset, boolean isStrict, boolean isLogExpected) {
     var end = new LogPosition(20, 2);
     var log =
         new LogView(
@@ -82,7 +82,7 @@ class EarlySnapshotTest {
             List.of(new SnapshotFile(end, 100_000_000)),
             LogTail.EMPTY);
 
-    FetchDecision decision = decideResponse(log, (short) 18, -1);
+    FetchDecision decision = decideResponse(log, (short) 18, -1, isStrict);
 
     if (isLogExpected) {
       assertThat(decision).isEqualTo(new FetchDecision.Serve(20));
@@ -105,7 +105,7 @@ class EarlySnapshotTest {
             List.of(new SnapshotFile(end, 1000)),
             LogTail.EMPTY);
 
-    var reply = (FetchDecision.Reply) decideResponse(log, (short) 18, 10);
+    var reply = (FetchDecision.Reply) decideResponse(log, (short) 18, 10, /* isStrict= */ false);
 
     FetchResponse.Partition answer =
         reply.response().responses().getFirst().partitions().getFirst();
@@ -119,7 +119,7 @@ class EarlySnapshotTest {
       long leaderHighWatermark, long expectedHighWatermark) {
     var observer =
         new ScriptedReplica(
-            createConfig(100), new ElectionState(1, 1, null), List.of(), 0, List.of(), List.of());
+            createConfig(100, /* isStrict= */ false), new ElectionState(1, 1, null), List.of(), 0, List.of(), List.of());
     ByteBuffer batch = new RecordBatchBuilder().append(0, null, ByteBuffer.allocate(1)).build(0, 1);
 
     observer.answerFetch(
@@ -132,7 +132,7 @@ class EarlySnapshotTest {
         .isEqualTo(expectedHighWatermark);
   }
 
-  private static FetchDecision decideResponse(LogView log, short version, long highWatermark) {
+  private static FetchDecision decideResponse(LogView log, short version, long highWatermark, boolean isStrict) {
     var view =
         new QuorumView(
             RoleName.LEADER,
@@ -164,10 +164,10 @@ class EarlySnapshotTest {
             500,
             /* committedVoters= */ null,
             FetchKind.REPLICA);
-    return new FetchPolicy(createConfig(1)).decideResponse(view, call, -1, true);
+    return new FetchPolicy(createConfig(1, isStrict)).decideResponse(view, call, -1, true);
   }
 
-  private static RaftConfig createConfig(int nodeId) {
+  private static RaftConfig createConfig(int nodeId, boolean isStrict) {
     return new RaftConfig(
         "cluster",
         new ReplicaKey(nodeId, Uuid.ZERO),
@@ -177,7 +177,7 @@ class EarlySnapshotTest {
         ENDPOINTS,
         /* canVote= */ nodeId == 1,
         /* isAutoJoinEnabled= */ false,
-        /* isStrict= */ false,
+        isStrict,
         1000,
         1000,
         1000,

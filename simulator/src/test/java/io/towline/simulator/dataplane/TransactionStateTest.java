@@ -4,6 +4,7 @@ import static io.towline.simulator.dataplane.ScriptedTransactions.COORDINATOR_EP
 import static io.towline.simulator.dataplane.ScriptedTransactions.createBatch;
 import static io.towline.simulator.dataplane.ScriptedTransactions.createMarker;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.data.AlterReplicaLogDirsRequest;
@@ -147,6 +148,31 @@ class TransactionStateTest {
     first.getReplica(0).deleteRecords(-1);
     cluster.runFor(1_000);
     transactions.writeRecord(1, 0, sequence, "a");
+  }
+
+  // Expected to fail: journal/bugs/transactions/T-1162-aborts-across-segments.md
+  @Test
+  void acceptsNewTransactionsAfterManyAbortsAcrossSegments() {
+    transactions.setVerificationResult(ErrorCode.NONE);
+    ErrorCode error = ErrorCode.NONE;
+    for (int sequence = 0; sequence < ScriptedBroker.PRODUCER_POOL_BYTES / 24; sequence++) {
+      error = cluster.awaitError(first.produce(0, -1, createBatch(1, 0, sequence, "a"), 11));
+      if (error != ErrorCode.NONE) {
+        // The retry follows an opportunity for eviction.
+        cluster.runFor(5_000);
+        error = cluster.awaitError(first.produce(0, -1, createBatch(1, 0, sequence, "a"), 11));
+      }
+      if (error != ErrorCode.NONE) {
+        break;
+      }
+      first.getReplica(0).getLog().roll();
+      transactions.abortTransaction(1, 0);
+    }
+    ErrorCode lastError = error;
+
+    assertThat(lastError).isIn(ErrorCode.NONE, ErrorCode.NOT_ENOUGH_REPLICAS);
+    assertThatThrownBy(() -> assertThat(lastError).isEqualTo(ErrorCode.NONE))
+        .isInstanceOf(AssertionError.class);
   }
 
   /** T-1082. Two producers overlap, and abort twice as often as the whole pool could hold. */
