@@ -287,14 +287,34 @@ class RelaySourceTest {
     quorum.runFor(1000);
     long startOffset = relay.getView().highWatermark();
     QuorumNode source = getSource(relay);
-    assertThat(source).isIn(quorum.getFollowers());
+    int changeCount = 0;
 
-    for (int round = 0; round < 100; round++) {
+    for (int round = 0; round < 300; round++) {
       quorum.commitRecord();
       quorum.runFor(100);
-      assertThat(getSource(relay)).isEqualTo(source);
+      changeCount += getSource(relay).equals(source) ? 0 : 1;
+      source = getSource(relay);
+      assertThat(source).isIn(quorum.getFollowers());
+      // The other follower is retried after 5 and 15 s, and then not before 45 s.
+      assertThat(changeCount).isLessThanOrEqualTo(round < 30 ? 0 : round < 100 ? 1 : 2);
     }
     assertThat(relay.getView().highWatermark()).isGreaterThan(startOffset);
+  }
+
+  // journal/bugs/quorum/Q-1180-backlog-ignores-a-recovered-source.md
+  @ParameterizedTest
+  @CsvSource({"1500, 6000", "8000, 11000"})
+  void returnsToARecoveredFollowerDuringABacklog(int slowDurationMs, int timeoutMs) {
+    startQuorum(3);
+    restartRelayOnSlowLinks(2, 1000);
+    long backlogOffset = quorum.getCommitOffset();
+    quorum.runFor(slowDurationMs);
+    int slowId = getSource(relay).getId();
+    delayRecordsToRelay(Set.of(slowId), 1000);
+    relay.getHost().setSlowSenders(Set.of(slowId));
+    quorum.runFor(timeoutMs);
+
+    assertThat(relay.getView().highWatermark()).isGreaterThanOrEqualTo(backlogOffset);
   }
 
   /** Delays the records from {@code slowCount} followers, which include the relay's source. */
@@ -310,14 +330,18 @@ class RelaySourceTest {
       DigestStateMachine.get(quorum.getLeader().getHost()).appendBatch(1_000);
     }
     quorum.runFor(1000);
+    delayRecordsToRelay(slowIds, transferMs);
+    relay.start();
+    relay.getHost().setSlowSenders(slowIds);
+  }
+
+  private void delayRecordsToRelay(Set<Integer> slowIds, int transferMs) {
     quorum.network.setExtraDelayUs(message ->
         message.destinationId() == relay.getId()
                 && slowIds.contains(message.sourceId())
                 && CatchUpTest.countRecordBytes(message) > 0
             ? transferMs * 1000L
             : 0);
-    relay.start();
-    relay.getHost().setSlowSenders(slowIds);
   }
 
   private void startQuorum(int voterCount) {

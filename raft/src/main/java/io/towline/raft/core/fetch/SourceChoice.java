@@ -42,8 +42,10 @@ final class SourceChoice {
     boolean isRequestInFlight;
     boolean hasFailed;
     boolean isSlow;
-    boolean hasSlowTransfer;
     long nextProbeMs;
+
+    /** Stays set after a recovery, until the backlog ends. */
+    boolean hasSlowTransfer;
 
     private Source(int nodeId, RaftEndpoint endpoint, boolean isVoter) {
       this.nodeId = nodeId;
@@ -62,6 +64,11 @@ final class SourceChoice {
   private FetchSources configured = FetchSources.NONE;
   private VoterSet voterSet = VoterSet.EMPTY;
   private List<Source> sources = List.of();
+
+  /** Since when some source has had {@link Source#hasSlowTransfer}. */
+  private long firstSlowTransferMs;
+
+  private long nextBacklogProbeMs;
 
   SourceChoice(ReplicaContext context, int leaderId) {
     this.context = context;
@@ -122,8 +129,18 @@ final class SourceChoice {
   /** Like {@link #recordDelay}, for a source whose response arrives slowly. */
   void recordSlowTransfer(Source source, String reason) {
     recordDelay(source, reason);
+    long nowMs = context.clock().getNowMs();
+    source.nextProbeMs = nowMs + SLOW_TRANSFER_PROBE_DELAY_MS;
+    if (sources.stream().noneMatch(other -> other.hasSlowTransfer)) {
+      firstSlowTransferMs = nowMs;
+      nextBacklogProbeMs = source.nextProbeMs;
+    }
     source.hasSlowTransfer = true;
-    source.nextProbeMs = context.clock().getNowMs() + SLOW_TRANSFER_PROBE_DELAY_MS;
+  }
+
+  /** Returns when the backoff for all sources with {@link Source#hasSlowTransfer} ends. */
+  long getNextBacklogProbeMs() {
+    return nextBacklogProbeMs;
   }
 
   /** Returns whether a source that precedes {@code source} is avoided for its delay. */
@@ -140,7 +157,11 @@ final class SourceChoice {
     LOG.info("Accepting {} as a source of metadata again", source);
     source.hasFailed = false;
     source.isSlow = false;
-    source.hasSlowTransfer = false;
+    if (source.hasSlowTransfer) {
+      // Exponential backoff: after 5, 15 and 45 s of a backlog, and so on.
+      long nowMs = context.clock().getNowMs();
+      nextBacklogProbeMs = nowMs + 2 * (nowMs - firstSlowTransferMs);
+    }
   }
 
   private Source getSource(int nodeId, RaftEndpoint endpoint, boolean isVoter) {

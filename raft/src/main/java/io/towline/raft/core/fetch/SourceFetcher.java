@@ -190,6 +190,9 @@ final class SourceFetcher {
   private void detectFailures(boolean canFetch) {
     int timeoutMs = Fetcher.OBSERVER_SUSPICION_MS;
     for (Source source : choice.getSources()) {
+      if (!source.hasFailed && !isBehind()) {
+        source.hasSlowTransfer = false;
+      }
       // A change of source restarts a download, so only the request timeout ends one.
       if (!source.isRequestInFlight
           || source.hasFailed
@@ -223,10 +226,17 @@ final class SourceFetcher {
     }
   }
 
-  /** On this node's own slow link, each change of source would transfer a response twice. */
+  /**
+   * Each change of source transfers a response twice. So during a backlog, a source with a slow
+   * transfer is probed only while the primary's response is slow too, and with a backoff.
+   */
   private boolean isProbeDue(Source source) {
-    return !(source.hasSlowTransfer && primary != null && isBehind())
-        && clock.hasExpired(source.nextProbeMs);
+    if (source.hasSlowTransfer && primary != null && isBehind()) {
+      return primary.isRequestInFlight
+          && clock.hasExpired(primary.requestMs + MAX_TRANSFER_MS)
+          && clock.hasExpired(Math.max(source.nextProbeMs, choice.getNextBacklogProbeMs()));
+    }
+    return clock.hasExpired(source.nextProbeMs);
   }
 
   /** The leader takes over a backlog only if that grows, so that a returning zone spares it. */
