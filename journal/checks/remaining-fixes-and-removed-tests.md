@@ -10,7 +10,7 @@ It found four regressions, and no loss or wrong answer. No cluster had more than
 | 6b661411d | An HTTPS URL for keys or tokens answers with 302, 307 or 308 | The node exits with `duplicate element: https` (7 of 7) | The previous build and 0.4.0 follow 302 and 307 | `Set.of("https", protocol)`, and a test with only HTTP. Fixed by ad523052f: four redirected starts pass, and a loop and two redirects to HTTP are refused |
 | 6b661411d | A dynamic inter-broker key store's file is missing at a restart. It is later written with a certificate of an untrusted authority | The running node serves that certificate (2 of 2) | It keeps its stores if the file was present, on the previous build and on 0.4.0 | `TlsContext` skips the checks of a replacement until a dynamic load has succeeded |
 | 6b661411d | Ten consumers with batches of 1 MB share 200 KB/s, which changes by 1 B/s every 5 s | One and two consumers get no record in 130 s (2 of 2) | Each gets 2 to 5 MB with a constant quota, and on the previous build | `QuotaMeter.setRate` empties the queue at every change |
-| 66d2c5238 | A broker restarts under the tree with a backlog. Both followers' links to it carry 100 KiB/s, and the first one then recovers | It serves after 38 and 79 s | 3.6 s on the previous build (two runs), and 0.2 s if both recover | `SourceFetcher.isProbeDue` excludes that follower for the whole backlog. [Q-762](../bugs/quorum/Q-762-backlog-keeps-a-slow-source.md) states the rule |
+| 66d2c5238 | A broker restarts under the tree with a backlog. Both followers' links to it carry 100 KiB/s, and the first one then recovers | It serves after 38 and 79 s | 3.6 s on the previous build (two runs), and 0.2 s if both recover | `SourceFetcher.isProbeDue` excludes that follower for the whole backlog. [Q-762](../bugs/quorum/Q-762-backlog-keeps-a-slow-source.md) states the rule. Fixed as [Q-1180](../bugs/quorum/Q-1180-backlog-ignores-a-recovered-source.md) |
 
 ## Runs without a find
 

@@ -29,7 +29,6 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 - Just after its restart beside stock replicas, a Towline broker answered four retries of older batches of a deleted range with OUT_OF_ORDER_SEQUENCE_NUMBER ([check](../checks/order-and-rollback-fixes.md)).
   That is probably the limit of a described producer state. It was neither confirmed nor compared with 0.4.0.
 - While a broker without replicas was paused, a Java admin client got TOPIC_ALREADY_EXISTS within a second of that topic's acknowledged deletion, in 1 of 5 runs under heavy load. That was not traced.
-- [Three regressions](../checks/remaining-fixes-and-removed-tests.md#finds) have no bug id or test: an unchecked TLS store after a failed load, starved consumers under a changing quota, and a broker that stays with a slow follower.
 - An independent test has only read bb40e0448. Only the script that found its bug has run against it.
 - A redirect of an OAuth URL from HTTP to HTTPS ignores the JAAS entry's trust store, by an independent test's lead.
 - The fault harness has no Java client before 3.9, and no transactions beside stock brokers.
@@ -52,11 +51,7 @@ Towline's code decides these entries of docs/known-issues.md. The next section h
 | Writes wait for many copies from stock, which has no bug id | None is named |
 | A former streams group has no visible offsets on 4.0 ([T-1100](../bugs/transactions/T-1100-second-swap-revives-groups.md)) | None |
 
-These checks [were lost when tests changed](../checks/remaining-fixes-and-removed-tests.md#changed-tests):
-
-- The end of a former coordinator's listing 60 s after a move to stock.
-- A bound on the attempts of a listing without duplicates after a restart.
-- The snapshot that a strict leader offers to a sender from before its first snapshot's epoch.
+One check [was lost when tests changed](../checks/remaining-fixes-and-removed-tests.md#changed-tests): a bound on the attempts of a listing without duplicates after a restart.
 
 ## Outages at the limits without a test
 
