@@ -119,7 +119,12 @@ class EarlySnapshotTest {
       long leaderHighWatermark, long expectedHighWatermark) {
     var observer =
         new ScriptedReplica(
-            createConfig(100, /* isStrict= */ false), new ElectionState(1, 1, null), List.of(), 0, List.of(), List.of());
+            createConfig(100, /* isStrict= */ false),
+            new ElectionState(1, 1, null),
+            List.of(),
+            0,
+            List.of(),
+            List.of());
     ByteBuffer batch = new RecordBatchBuilder().append(0, null, ByteBuffer.allocate(1)).build(0, 1);
 
     observer.answerFetch(
@@ -132,7 +137,8 @@ class EarlySnapshotTest {
         .isEqualTo(expectedHighWatermark);
   }
 
-  private static FetchDecision decideResponse(LogView log, short version, long highWatermark, boolean isStrict) {
+  private static FetchDecision decideResponse(
+      LogView log, short version, long highWatermark, boolean isStrict) {
     var view =
         new QuorumView(
             RoleName.LEADER,
