@@ -4,6 +4,7 @@ import io.towline.protocol.ErrorCode;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Callbacks that wait, in order of offset, until a watermark reaches their offset. */
 final class OffsetWaiters {
@@ -11,6 +12,7 @@ final class OffsetWaiters {
       long offset,
       long deadlineMs,
       boolean isRedirectable,
+      boolean expectsResponse,
       Executor executor,
       Consumer<ErrorCode> callback) {
     void complete(ErrorCode error) {
@@ -30,9 +32,11 @@ final class OffsetWaiters {
       long offset,
       long deadlineMs,
       boolean isRedirectable,
+      boolean expectsResponse,
       Executor executor,
       Consumer<ErrorCode> callback) {
-    waiters.add(new Waiter(offset, deadlineMs, isRedirectable, executor, callback));
+    waiters.add(
+        new Waiter(offset, deadlineMs, isRedirectable, expectsResponse, executor, callback));
   }
 
   /** Returns whether any waiter has completed. */
@@ -50,9 +54,11 @@ final class OffsetWaiters {
     }
   }
 
-  void failRedirectable(ErrorCode error) {
-    waiters.stream().filter(Waiter::isRedirectable).forEach(waiter -> waiter.complete(error));
-    waiters.removeIf(Waiter::isRedirectable);
+  void failRedirectable(ErrorCode error, boolean expectsResponse) {
+    Predicate<Waiter> isSelected =
+        waiter -> waiter.isRedirectable && waiter.expectsResponse == expectsResponse;
+    waiters.stream().filter(isSelected).forEach(waiter -> waiter.complete(error));
+    waiters.removeIf(isSelected);
   }
 
   /** Fails the waiters that have timed out, and returns the earliest deadline that remains. */

@@ -36,6 +36,7 @@ public final class ReplicaWaiters {
         endOffset,
         deadlineMs,
         request.expectedLeaderEpoch() == PartitionReplica.ANY_EPOCH,
+        request.expectsResponse(),
         request.executor(),
         request.callback());
     timer.arm(scheduler, deadlineMs);
@@ -44,7 +45,12 @@ public final class ReplicaWaiters {
   /** Runs {@code retry} once {@code endOffset} is durable, or at {@link #failAll}. */
   void addFetchRetry(long endOffset, Executor executor, Runnable retry) {
     durabilityWaiters.add(
-        endOffset, Long.MAX_VALUE, /* isRedirectable= */ false, executor, _ -> retry.run());
+        endOffset,
+        Long.MAX_VALUE,
+        /* isRedirectable= */ false,
+        /* expectsResponse= */ true,
+        executor,
+        _ -> retry.run());
   }
 
   /** Returns whether any request has completed. */
@@ -56,10 +62,10 @@ public final class ReplicaWaiters {
     commitWaiters.completeUpTo(committedOffset);
   }
 
-  /** Makes the senders of the appends with {@code waitsForReplicas} look for another leader. */
-  public void redirectAppends(boolean waitsForReplicas) {
+  /** Makes the senders of the appends with both of these values look for another leader. */
+  public void redirectAppends(boolean waitsForReplicas, boolean expectsResponse) {
     (waitsForReplicas ? commitWaiters : durabilityWaiters)
-        .failRedirectable(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+        .failRedirectable(ErrorCode.NOT_LEADER_OR_FOLLOWER, expectsResponse);
   }
 
   void failAll(ErrorCode error) {

@@ -50,6 +50,23 @@ class IsolatedBrokerTest {
     assertThat(cluster.awaitError(later)).isEqualTo(ErrorCode.NONE);
   }
 
+  // journal/bugs/replication/R-1200-acks-zero-retains-memory.md
+  @Test
+  void isolatedLeaderWithoutASuccessorFailsOnlyAppendsWithoutAResponse() throws IOException {
+    ScriptedBroker leader = isolateLeader();
+    var pending = leader.produce(0, Batches.createBatch("b"));
+    var withResponse = leader.produce(1, Batches.createBatch("c"));
+    cluster.runFor(4_000);
+    var refused = leader.produce(0, Batches.createBatch("d"));
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+
+    assertThat(pending).isDone();
+    assertThat(cluster.awaitError(pending)).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+    assertThat(cluster.awaitError(refused)).isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+    assertThat(withResponse).isNotDone();
+    assertThat(leader.readLog()).containsExactly("a", "b", "c");
+  }
+
   // journal/bugs/replication/R-062-isolated-leader-names-itself.md
   @ParameterizedTest
   @ValueSource(ints = {-1, 1})

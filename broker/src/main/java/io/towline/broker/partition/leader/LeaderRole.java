@@ -106,7 +106,7 @@ public final class LeaderRole {
   /** See {@link PartitionReplica#startVerification}. */
   public @Nullable VerificationGuard startVerification(
       long producerId, short producerEpoch, boolean addsPartition) {
-    requireClusterContact(/* waitsForReplicas= */ true);
+    requireClusterContact(/* waitsForReplicas= */ true, /* expectsResponse= */ true);
     return appender.startVerification(producerId, producerEpoch, addsPartition);
   }
 
@@ -114,7 +114,7 @@ public final class LeaderRole {
   public AppendResult append(
       RecordBatch batch, AppendRequest request, @Nullable VerificationGuard guard) {
     if (request.expectedLeaderEpoch() == PartitionReplica.ANY_EPOCH) {
-      requireClusterContact(request.waitsForReplicas());
+      requireClusterContact(request.waitsForReplicas(), request.expectsResponse());
     }
     requireMinIsr(request);
     long nowMs = broker.getScheduler().getNowMs();
@@ -317,19 +317,20 @@ public final class LeaderRole {
     if (isDeposed || result == CheckResult.REFUTED) {
       recordDeposition();
     }
+    redirectPendingAppends(/* waitsForReplicas= */ false, /* expectsResponse= */ false);
   }
 
   /** Notes that this leadership has ended, although the broker's metadata still has it. */
   public void recordDeposition() {
     isDeposed = true;
-    redirectPendingAppends(/* waitsForReplicas= */ true);
-    redirectPendingAppends(/* waitsForReplicas= */ false);
+    redirectPendingAppends(/* waitsForReplicas= */ true, /* expectsResponse= */ true);
+    redirectPendingAppends(/* waitsForReplicas= */ false, /* expectsResponse= */ true);
   }
 
   /** A waiting append gets the error that a new one would, in place of its timeout. */
-  private void redirectPendingAppends(boolean waitsForReplicas) {
-    if (redirectsAppends(waitsForReplicas)) {
-      waiters.redirectAppends(waitsForReplicas);
+  private void redirectPendingAppends(boolean waitsForReplicas, boolean expectsResponse) {
+    if (redirectsAppends(waitsForReplicas, expectsResponse)) {
+      waiters.redirectAppends(waitsForReplicas, expectsResponse);
     }
   }
 
@@ -366,19 +367,20 @@ public final class LeaderRole {
         || (leadership.hasServedProducer && !hasLease());
   }
 
-  private void requireClusterContact(boolean waitsForReplicas) {
+  private void requireClusterContact(boolean waitsForReplicas, boolean expectsResponse) {
     leadership.hasServedProducer = true;
-    if (redirectsAppends(waitsForReplicas)) {
+    if (redirectsAppends(waitsForReplicas, expectsResponse)) {
       throw new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
     }
   }
 
   /**
-   * Isolation alone fails no append: it may still commit, and a client's retry can lose or
-   * duplicate records.
+   * Isolation alone fails no append with {@code expectsResponse}: it may still commit, and a
+   * client's retry can lose or duplicate records. Any other has no retry and no timeout, and would
+   * retain its request's memory.
    */
-  private boolean redirectsAppends(boolean waitsForReplicas) {
-    return isDeposed && isIsolated(waitsForReplicas);
+  private boolean redirectsAppends(boolean waitsForReplicas, boolean expectsResponse) {
+    return (isDeposed || !expectsResponse) && isIsolated(waitsForReplicas);
   }
 
   /**
