@@ -225,6 +225,47 @@ class CompactedRepairTest {
     assertThatThrownBy(() -> assertThat(isRepaired).isTrue()).isInstanceOf(AssertionError.class);
   }
 
+  /** If {@code isOpenAtDamage}, the damaged offsets could have held the transaction's marker. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void repairsALogWithAbortsThatThePeerHasCompacted(boolean isEvicted, boolean isOpenAtDamage)
+      throws IOException {
+    writeValue("key0", "value");
+    for (int sequence = 0; sequence < 10; sequence++) {
+      transactions.writeRecord(1, 0, sequence, sequence + "-aborted");
+    }
+    if (!isOpenAtDamage) {
+      transactions.abortTransaction(1, 0);
+    }
+    long damagedOffset = transactions.writeRecord(2, 0, 0, "a-aborted");
+    transactions.abortTransaction(2, 0);
+    if (isOpenAtDamage) {
+      transactions.abortTransaction(1, 0);
+    }
+    // Compaction keeps the headers of a producer's last batches, which would leave no gap.
+    for (int index = 0; index < 10; index++) {
+      transactions.writeRecord(1, 0, 10 + index, "b-aborted");
+      transactions.writeRecord(2, 0, 1 + index, "c-aborted");
+    }
+    transactions.abortTransaction(1, 0);
+    transactions.abortTransaction(2, 0);
+    writeValue("key1", "value");
+    compactLog(2);
+    if (isEvicted) {
+      evictAbortedRanges(1);
+    }
+    damageBatch(1, damagedOffset, /* isIdentifiable= */ true);
+    attemptRepair(1, new ReliableCopy(createCopy(2)));
+    boolean isRepaired = isReadable(1);
+
+    if (isEvicted) {
+      // Expected to fail: journal/bugs/storage/D-1210-repair-after-evicted-aborts.md
+      assertThatThrownBy(() -> assertThat(isRepaired).isTrue()).isInstanceOf(AssertionError.class);
+    } else {
+      assertThat(readTable(1)).isEqualTo(expectedTable);
+    }
+  }
+
   /** The peer removes another early value before each of its first reads. */
   @ParameterizedTest
   @CsvSource({"true, false", "false, false", "false, true"})
@@ -346,6 +387,19 @@ class CompactedRepairTest {
     return new RecordBatchBuilder()
         .append(Batches.TIMESTAMP, UTF_8.encode(key), UTF_8.encode(value))
         .append(Batches.TIMESTAMP, UTF_8.encode("counter"), UTF_8.encode(value));
+  }
+
+  private void evictAbortedRanges(int brokerId) {
+    cluster
+        .getBroker(brokerId)
+        .getReplica(0)
+        .accessProducers(producers -> {
+          producers.getTransactions().evictAborted(/* segmentOffsets= */ new long[] {0});
+          return producers.recountTransactionBytes();
+        });
+    AbortedTransactions aborted =
+        getLog(brokerId).getStateProvider().getTransactionOutcomes().aborted();
+    assertThat(aborted.isUnverified(0)).isTrue();
   }
 
   private void damageBatch(int brokerId, long offset, boolean isIdentifiable) throws IOException {
