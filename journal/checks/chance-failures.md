@@ -104,7 +104,7 @@ The replicas of `retention_only-1` were 102 (Towline), 103 and 104 (stock). All 
 
 That is the documented refusal of [M-33](../bugs/migration/M-033-retry-after-copy-from-stock.md), which also shows why the description cannot confirm the batch. No Towline replica ever had it.
 It is no regression: neither the classification nor the lookup has changed since fa8f53d80, and the same refusal failed a run before 0.4.0.
-The checker now verifies that cause ([C-1170](../bugs/testing/C-1170-documented-refusal-fails-run.md)).
+An exemption for it was [tried and undone](../bugs/testing/C-1170-documented-refusal-fails-run.md), so it can still fail a run.
 
 A separate script confirmed the run's attributions to stock. Broker 104 appended all 273 second copies, in the three partitions for which it logged sequence errors.
 Brokers 103 and 104 gave all 1,381 answers of `OFFSET_OUT_OF_RANGE`, and 103 the four outdated end offsets. The report names R-203 for all of these,
@@ -118,7 +118,7 @@ but some of the former came from a lagging stock follower that had never led tha
 - `RandomFaultTest` can meet what remains of [R-8](../bugs/replication/R-008-diverged-tail-wins.md), where no election is safe. It demanded a recovery without an operator there, which no controller can give.
   `DivergenceOperator` now sends the documented unclean election, only after the controller's warning about diverged tails, and fails the run if that warning's own epochs or high watermarks decide the case.
   The run can still fail if the fault also restored a volume and that election takes the wrong tail, or on the waits of R-46 and R-47.
-  An outage of over 2 minutes fails it too, and so would the refusal of a deleted batch's retry if it met `RetryingProducer` or lacked the evidence of [C-1170](../bugs/testing/C-1170-documented-refusal-fails-run.md).
+  An outage of over 2 minutes fails it too, and so would the refusal of a deleted batch's retry ([C-1170](../bugs/testing/C-1170-documented-refusal-fails-run.md)).
 
 ## Simulator and unit tests
 

@@ -32,7 +32,6 @@ public final class Node {
   private final int httpPort;
   private final Path directory;
   private final List<ChildProcess> stockProcesses = new ArrayList<>();
-  private final List<ChildProcess> towlineProcesses = new ArrayList<>();
   private volatile Distribution distribution;
   private volatile @Nullable ChildProcess process;
   private Consumer<ProcessBuilder> commandEditor = _ -> {};
@@ -169,8 +168,6 @@ public final class Node {
     var started = ChildProcess.start(command, logFile);
     if (next.isStock()) {
       stockProcesses.add(started);
-    } else {
-      towlineProcesses.add(started);
     }
     process = started;
   }
@@ -242,11 +239,6 @@ public final class Node {
   /** Returns the output of each stock process of this node. */
   public Stream<String> readStockLogs() {
     return stockProcesses.stream().map(ChildProcess::readOutput);
-  }
-
-  /** Returns the output of each Towline process of this node. */
-  public Stream<String> readTowlineLogs() {
-    return towlineProcesses.stream().map(ChildProcess::readOutput);
   }
 
   /** Returns the lines in which any stock process of this node has reported a fault. */

@@ -42,7 +42,6 @@ public final class Report {
     EndOffsetCheck.checkHistory(history, report);
     StaleReadCheck.checkHistory(history, report);
     RetryCheck.checkHistory(history, origins, report);
-    RefusedRetryCheck.checkHistory(history, origins, report);
     PlacementCheck.checkHistory(history, report);
     RegisterCheck.checkHistory(history, report);
     TransactionCheck.checkHistory(history, report);

@@ -137,7 +137,6 @@ public record FaultRun(
         }
         recorder.finishRecording();
         cluster.getBrokers().forEach(broker -> StockRefusals.recordRefusals(broker, history));
-        cluster.getBrokers().forEach(broker -> LogRestarts.recordRestarts(broker, history));
         cluster.findStockFaults().forEach(line -> history.appendFailure("stock node", line));
       }
       cluster.requireNoCrash();

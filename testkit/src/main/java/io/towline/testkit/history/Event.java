@@ -127,16 +127,6 @@ public sealed interface Event {
   /** The client gave {@code record} up after OUT_OF_ORDER_SEQUENCE_NUMBER. */
   record SequenceFailure(Produced record) implements Event {}
 
-  /**
-   * The client gave {@code record} up, because a Towline leader could not decide whether it is
-   * stored. {@code replicaIds} is the partition's assignment in the client's metadata.
-   */
-  record RefusedRetry(Produced record, List<Integer> replicaIds, String error) implements Event {}
-
-  /** A Towline replica that ended at {@code previousEndOffset} restarted at {@code startOffset}. */
-  record LogRestart(String partition, int brokerId, long previousEndOffset, long startOffset)
-      implements Event {}
-
   /** A stock leader whose log ended at {@code endOffset} answered OUT_OF_ORDER_SEQUENCE_NUMBER. */
   record StockRefusal(String partition, long producerId, long endOffset, long timeMicros)
       implements Event {}

@@ -2,22 +2,17 @@ package io.towline.testkit.load;
 
 import io.towline.testkit.Waits;
 import io.towline.testkit.history.Event.Produced;
-import io.towline.testkit.history.Event.RefusedRetry;
 import io.towline.testkit.history.Event.SequenceFailure;
 import io.towline.testkit.history.HistoryWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.errors.RetriableException;
-import org.apache.kafka.common.errors.UnknownServerException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.serialization.StringSerializer;
 
@@ -28,7 +23,6 @@ final class RecordProducer implements Client {
   private static final int MAX_VALUE_LENGTH = 1000;
   private static final int RECORDS_PER_TOMBSTONE = 10;
   private static final Duration INTERVAL = Duration.ofMillis(20);
-  private static final String STOCK_COPY_REASON = "this replica was copied from a stock leader";
 
   private final HistoryWriter history;
   private final int producerId;
@@ -110,30 +104,9 @@ final class RecordProducer implements Client {
                 acknowledgedOffsets.merge(partition, metadata.offset(), Math::max);
               } else if (error instanceof OutOfOrderSequenceException) {
                 history.append(new SequenceFailure(record));
-              } else if (error instanceof UnknownServerException
-                  && String.valueOf(error.getMessage()).endsWith(STOCK_COPY_REASON)) {
-                recordRefusal(record, partition, error);
               } else if (!(error instanceof RetriableException)) {
                 history.appendFailure("producer " + producerId + " of " + partition, error);
               }
             });
-  }
-
-  private void recordRefusal(Produced record, TopicPartition partition, Exception error) {
-    try {
-      history.append(new RefusedRetry(record, listReplicaIds(partition), error.toString()));
-    } catch (KafkaException e) {
-      // The client only logs an exception from a callback, which would hide the refusal.
-      history.appendFailure("producer " + producerId + " of " + partition, error + ", then " + e);
-    }
-  }
-
-  /** Does not block, since the client has the metadata of a topic that it is writing to. */
-  private List<Integer> listReplicaIds(TopicPartition partition) {
-    return producer.partitionsFor(partition.topic()).stream()
-        .filter(info -> info.partition() == partition.partition())
-        .flatMap(info -> Stream.of(info.replicas()))
-        .map(Node::id)
-        .toList();
   }
 }
