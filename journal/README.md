@@ -231,6 +231,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Independent test of the fixes of groups, listings and access control](checks/share-isolation-and-access-fixes.md)
 - [Independent test of the fixes of memory and of share groups' state](checks/share-state-and-memory-fixes.md)
 - [Independent test of the eviction of aborts and the fixes of groups](checks/streams-share-and-eviction-fixes.md)
+- [Independent test of the compaction of evicted aborts, and of two memory fixes](checks/compaction-and-memory-retest.md)
 - [Independent test of the fixes of request order and rollbacks](checks/order-and-rollback-fixes.md)
 - [Independent test of listing delegation, share log epochs and abandoned changes](checks/listing-delegation-and-share-epochs.md)
 - [Independent test of the corrections to the first fixes](checks/second-fixes.md)
