@@ -24,7 +24,7 @@ These replace the rows below that have the same subject. [306 brokers](../measur
 | Cluster-wide overload moves no leadership | Missed | None moved under four kinds of load. Large records moved some in 2 of 3 runs, which returned by themselves | fa8f53d80 |
 | Every partition returns after an outage of all brokers | Met | Five outages at 11,000 replicas | fa8f53d80 |
 | 10,000 replicas and 50,000 connections under faults | Met with 12,000 connections | The machine's descriptor limit allowed no more | fa8f53d80 |
-| No reproduction that passed on 0.4.0 fails | Missed | `known/listing-after-pause` fails. In all, 359 of 392 adapted cases pass, without the three of `zones`; one lacked its earlier release | d9b009703 |
+| No reproduction that passed on 0.4.0 fails | Missed | `known/listing-after-pause` fails. In all, 389 of 392 adapted cases pass, without the three of `zones`. The other two are those of M-15 and Q-13 | ddc733716 |
 | K12 | Partly met | Its three cases pass. [Q-740](../bugs/quorum/Q-740-atomic-steps-are-unbounded.md) and [Q-643](../bugs/quorum/Q-643-zone-loss-at-scale.md) are open | ace2b3bf5 |
 | K13 | Met on simulated brokers | Its three cases and the three scale failures pass, once each | 8e4c9db6d |
 | K14 | Met, up to a limit | Its three cases pass. A stored batch above a quarter of the heap stops its own partition ([R-646](../bugs/replication/R-646-large-batch-stops-replication.md)) | dce099dec |

@@ -15,5 +15,5 @@
 - **A fix needs** the outcomes of the transactions that are open at the damage from another source, such as the other replica's aborted ranges or an index on disk. Or the broker could copy the log anew by itself.
 - **Remedy:** while another replica is in sync, stop the broker, move the partition's directory out of `log.dirs`, and start it.
   In two runs of the original case, all 5 partitions were then readable on that broker, and `read_committed` returned exactly the committed records.
-- **Lead,** by reading: the same method skips an unverified value when it checks whether the other replica has a value without its tombstone. It could accept such a replica, and the deleted key would return.
+- **Fixed beside it:** the same change skipped an unverified value when it checked whether the other replica has a value without its tombstone, so a deleted key could return. Such a value now counts (`CompactedRepairTest.refusesAPeerThatHasACommittedValueWithoutItsTombstone`).
 - **Test:** `CompactedRepairTest.repairsALogWithAbortsThatThePeerHasCompacted`, whose two cases with an eviction are expected to fail.

@@ -389,6 +389,33 @@ class CompactedRepairTest {
         .append(Batches.TIMESTAMP, UTF_8.encode("counter"), UTF_8.encode(value));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAPeerThatHasACommittedValueWithoutItsTombstone(boolean isEvicted) throws IOException {
+    transactions.writeRecord(1, 0, 0, "a-aborted");
+    transactions.abortTransaction(1, 0);
+    transactions.writeRecord(2, 0, 0, "k-deleted");
+    transactions.commitTransaction(2, 0);
+    long tombstoneOffset =
+        cluster.writeAndCommit(
+            new RecordBatchBuilder()
+                .setTransactional(true)
+                .setProducer(3, (short) 0, 0)
+                .append(Batches.TIMESTAMP, UTF_8.encode("k"), null)
+                .build(0, -1));
+    transactions.commitTransaction(3, 0);
+    writeValue("key1", "value");
+    if (isEvicted) {
+      evictAbortedRanges(1);
+    }
+    damageBatch(1, tombstoneOffset + 1, /* isIdentifiable= */ false);
+
+    attemptRepair(
+        1, new ReliableCopy(omitBatches(createCopy(2), tombstoneOffset, tombstoneOffset + 2)));
+
+    assertThat(isReadable(1)).isFalse();
+  }
+
   private void evictAbortedRanges(int brokerId) {
     cluster
         .getBroker(brokerId)

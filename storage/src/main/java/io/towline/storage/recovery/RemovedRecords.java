@@ -280,10 +280,10 @@ final class RemovedRecords {
             if (batch.isControl() || outcomes.aborted().contains(batch)) {
               return true;
             }
-            boolean isCommitted =
-                !batch.isTransactional()
-                    || (batch.baseOffset() < outcomes.lastStableOffset()
-                        && !outcomes.aborted().isUnverified(batch.baseOffset()));
+            boolean mayBeCommitted =
+                !batch.isTransactional() || batch.baseOffset() < outcomes.lastStableOffset();
+            boolean isUnverified =
+                batch.isTransactional() && outcomes.aborted().isUnverified(batch.baseOffset());
             for (RecordCursor record = batch.openCursor(); record.next(); ) {
               ByteBuffer key = record.key();
               if (key == null) {
@@ -294,8 +294,10 @@ final class RemovedRecords {
                 if (Math.floorMod(digest.high, scanCount) == scanIndex) {
                   keys.add(digest);
                 }
-              } else if (isCommitted) {
-                keys.remove(digest);
+              } else if (mayBeCommitted) {
+                if (!isUnverified) {
+                  keys.remove(digest);
+                }
                 hasValueWithoutTombstone |=
                     record.valueSize() >= 0
                         && record.offset() < tombstoneOffsets.getOrDefault(digest, -1L);
