@@ -17,6 +17,7 @@ Each case ran once unless it says otherwise.
 The replay evicts nothing, so it loads every abort since each partition's last saved state, which is due after 128 KiB of appends.
 After a kill with 0.6 to 1.3 million aborted ranges in 200 to 1,200 partitions, four starts showed 11 to 31 MB in a pool of 5 to 6.7 MB. None of them exited.
 A fifth start, with 1,200 partitions and 64 MiB, had no metrics after 12 s, and was not examined.
+With 2,000 partitions and 56 MiB, only 78 transactions ended in 120 s and two failed, for a cause that was not examined. The next start showed 20 MB.
 
 ## What passed
 
