@@ -32,6 +32,7 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 - An independent test has only read bb40e0448. Only the script that found its bug has run against it.
 - A redirect of an OAuth URL from HTTP to HTTPS ignores the JAAS entry's trust store, by an independent test's lead.
 - The mixed variant of `RandomFaultTest` can fail through M-33 on an overloaded machine ([C-1170](../bugs/testing/C-1170-documented-refusal-fails-run.md)).
+- A start after a crash replays aborted ranges without evicting any. They took up to five times `producer_state`, without an exit ([check](../checks/compaction-and-memory-retest.md)).
 - The fault harness has no Java client before 3.9, and no transactions beside stock brokers.
 
 ## Known issues without an expected-to-fail test

@@ -31,10 +31,14 @@ final class QuotaMeter {
     this.ratePerSecond = ratePerSecond;
   }
 
-  /** A rise that leaves no debt empties the queue, whose deadlines derive from the former debt. */
+  /**
+   * A rise that doubles the rate or leaves no debt empties the queue, whose deadlines derive from
+   * the former debt.
+   */
   synchronized void setRate(double newRatePerSecond, long nowNanos) {
     bucket.setRate(newRatePerSecond, nowNanos);
-    if (newRatePerSecond > ratePerSecond && bucket.getDelayMs(nowNanos) == 0) {
+    if (newRatePerSecond >= 2 * ratePerSecond
+        || (newRatePerSecond > ratePerSecond && bucket.getDelayMs(nowNanos) == 0)) {
       fetchQueue = null;
     }
     ratePerSecond = newRatePerSecond;

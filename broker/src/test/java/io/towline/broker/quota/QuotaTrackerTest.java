@@ -114,8 +114,8 @@ final class QuotaTrackerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1000000, true", "1001, false", "999, false"})
-  void onlyARiseThatEndsTheDebtEmptiesTheQueue(int newRate, boolean isAllowanceExpected) {
+  @CsvSource({"1000000, true", "2000, true", "1001, false", "999, false"})
+  void onlyALargeRiseEmptiesTheQueue(int newRate, boolean isAllowanceExpected) {
     setQuota(List.of(createClient(null)), 1000);
     QuotaTracker.Limit limit = findLimit("alice", "app");
     tracker.charge(limit, 40_000, 0);
