@@ -62,3 +62,15 @@ fa8f53d80 and a03350eb8 alternated three times, with seven rebalances in each cl
 | Rebalance | 623, 483, 374 | 401, 394, 367 |
 | Probe on the last broker, p99 | 217, 156, 85 | 145, 150, 108 |
 | Produce p99 | 282, 303, 191 | 224, 207, 172 |
+
+Release 0.4.0 and 84e7b1f77 then alternated three times, with the small writes too. They do not differ beyond the noise, except that the longest small write was longer in each pair.
+
+| Each cluster's median | 0.4.0 | 84e7b1f77 |
+|---|---|---|
+| Rebalance | 402, 345, 354 | 403, 298, 391 |
+| Probe on the last broker, p99 | 111, 97, 65 | 103, 85, 110 |
+| Produce p99 | 183, 145, 125 | 169, 118, 172 |
+| Small writes, p50 | 4.49, 4.18, 4.16 | 4.29, 4.16, 4.17 |
+| Small writes, p99 | 15.3, 11.2, 13.5 | 17.2, 12.3, 13.2 |
+| Small writes, longest | 36, 22, 23 | 48, 36, 30 |
+| Brokers' CPU for each record, in microseconds | 242, 216, 212 | 234, 209, 219 |

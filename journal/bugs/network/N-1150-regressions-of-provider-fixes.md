@@ -9,4 +9,4 @@ An independent test of those fixes found them. None was in a release.
 | After a quota was raised, closed consumers blocked a new one for over 50 s | The deadlines and the share in the queue of [N-26](N-026-shared-quota-starvation.md) derived from the old rate | A rise that doubles the rate or leaves no debt empties the queue | Waiting consumers lose their positions then. After a smaller rise, closed consumers still delay others for their former throttle | `QuotaTrackerTest.onlyALargeRiseEmptiesTheQueue` |
 
 A second independent test found a fault in each first fix. Every redirect from HTTPS failed. A key store whose file appeared after the start was applied unchecked (`TlsTest.checksAStoreWhoseFileAppearsAfterTheStart`).
-A quota that changed every 5 s starved consumers, because each change emptied the queue. A third test found that a tripled quota with a remaining debt then kept it.
+A quota that changed every 5 s starved consumers, because each change emptied the queue. A third test found that a tripled quota with a remaining debt then kept it. With the last fix, its new consumer still waited 48 s in one run, against 83 s or more; the remaining debt was not measured.

@@ -10,3 +10,5 @@
 - **Cost:** Deleting a classic group on 3.9 does not delete the share group of that id, although 4.4.0's replay would. If the id still has a group of another type at the load, the share group is deleted, and a later one starts at `share.auto.offset.reset`.
 - **Test:** `ReusedGroupIdTest.keepsThePartitionsOfAShareGroupWhoseSuccessorWasDeleted`, `keepsTheTopologyOfAStreamsGroupThatWasServedAgain` and `keepsTheSubscriptionOfAMemberThatWasServedAgain`.
   The case that showed the bug passes. So does one in which 0.4.0 only lists the group, and 4.4.0 continues at the right position after both.
+- **Open,** by [an independent test](../../checks/last-fixes-of-regressions.md): if the successor has only offsets, the share group's records are ignored and never deleted. After a rollback, 4.4.0 then serves the share group and hides those offsets, as it does after 0.4.0.
+  Left to try: write the share group's tombstones there, and then the classic group. `ReusedGroupIdTest.deletesAShareGroupWhoseSuccessorHasOnlyOffsets` is expected to fail.

@@ -167,6 +167,20 @@ class ReusedGroupIdTest {
     assertThat(harness.getBatches()).hasSize(batchCount);
   }
 
+  // Expected to fail: journal/bugs/transactions/T-1190-upgrade-erases-share-positions.md
+  @Test
+  void deletesAShareGroupWhoseSuccessorHasOnlyOffsets() {
+    writeShareGroupWithState();
+    harness.writeRecord(RecordType.CLASSIC_GROUP, KEY, null);
+    writeOffset();
+
+    harness.failOver();
+
+    var lastBatch = describeLastBatch();
+    assertThatThrownBy(() -> assertThat(lastBatch).contains("-15"))
+        .isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void keepsTheTopologyOfAStreamsGroupThatWasServedAgain() {
     writeGroup("streams");

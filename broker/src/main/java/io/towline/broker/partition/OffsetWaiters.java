@@ -4,7 +4,6 @@ import io.towline.protocol.ErrorCode;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /** Callbacks that wait, in order of offset, until a watermark reaches their offset. */
 final class OffsetWaiters {
@@ -12,7 +11,6 @@ final class OffsetWaiters {
       long offset,
       long deadlineMs,
       boolean isRedirectable,
-      boolean expectsResponse,
       Executor executor,
       Consumer<ErrorCode> callback) {
     void complete(ErrorCode error) {
@@ -32,11 +30,9 @@ final class OffsetWaiters {
       long offset,
       long deadlineMs,
       boolean isRedirectable,
-      boolean expectsResponse,
       Executor executor,
       Consumer<ErrorCode> callback) {
-    waiters.add(
-        new Waiter(offset, deadlineMs, isRedirectable, expectsResponse, executor, callback));
+    waiters.add(new Waiter(offset, deadlineMs, isRedirectable, executor, callback));
   }
 
   /** Returns whether any waiter has completed. */
@@ -54,11 +50,9 @@ final class OffsetWaiters {
     }
   }
 
-  void failRedirectable(ErrorCode error, boolean expectsResponse) {
-    Predicate<Waiter> isSelected =
-        waiter -> waiter.isRedirectable && waiter.expectsResponse == expectsResponse;
-    waiters.stream().filter(isSelected).forEach(waiter -> waiter.complete(error));
-    waiters.removeIf(isSelected);
+  void failRedirectable(ErrorCode error) {
+    waiters.stream().filter(Waiter::isRedirectable).forEach(waiter -> waiter.complete(error));
+    waiters.removeIf(Waiter::isRedirectable);
   }
 
   /** Fails the waiters that have timed out, and returns the earliest deadline that remains. */

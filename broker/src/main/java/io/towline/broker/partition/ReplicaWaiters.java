@@ -36,7 +36,6 @@ public final class ReplicaWaiters {
         endOffset,
         deadlineMs,
         request.expectedLeaderEpoch() == PartitionReplica.ANY_EPOCH,
-        request.expectsResponse(),
         request.executor(),
         request.callback());
     timer.arm(scheduler, deadlineMs);
@@ -45,12 +44,7 @@ public final class ReplicaWaiters {
   /** Runs {@code retry} once {@code endOffset} is durable, or at {@link #failAll}. */
   void addFetchRetry(long endOffset, Executor executor, Runnable retry) {
     durabilityWaiters.add(
-        endOffset,
-        Long.MAX_VALUE,
-        /* isRedirectable= */ false,
-        /* expectsResponse= */ true,
-        executor,
-        _ -> retry.run());
+        endOffset, Long.MAX_VALUE, /* isRedirectable= */ false, executor, _ -> retry.run());
   }
 
   /** Returns whether any request has completed. */
@@ -62,10 +56,10 @@ public final class ReplicaWaiters {
     commitWaiters.completeUpTo(committedOffset);
   }
 
-  /** Makes the senders of the appends with both of these values look for another leader. */
-  public void redirectAppends(boolean waitsForReplicas, boolean expectsResponse) {
+  /** Makes the senders of the appends with {@code waitsForReplicas} look for another leader. */
+  public void redirectAppends(boolean waitsForReplicas) {
     (waitsForReplicas ? commitWaiters : durabilityWaiters)
-        .failRedirectable(ErrorCode.NOT_LEADER_OR_FOLLOWER, expectsResponse);
+        .failRedirectable(ErrorCode.NOT_LEADER_OR_FOLLOWER);
   }
 
   void failAll(ErrorCode error) {

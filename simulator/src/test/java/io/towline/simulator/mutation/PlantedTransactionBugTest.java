@@ -109,7 +109,8 @@ class PlantedTransactionBugTest {
             new PlantedBug(
                 "load pending offsets as committed",
                 "Aborted read:|Atomicity:",
-                new Mutation(LatestRecords.class, "batch.isTransactional()", "false")),
+                new Mutation(
+                    LatestRecords.class, "else if (batch.isTransactional())", "else if (false)")),
             new PlantedBug(
                 "skip the missing markers after a failover",
                 "no transaction hangs|Atomicity:|Aborted read:",

@@ -106,7 +106,7 @@ public final class LeaderRole {
   /** See {@link PartitionReplica#startVerification}. */
   public @Nullable VerificationGuard startVerification(
       long producerId, short producerEpoch, boolean addsPartition) {
-    requireClusterContact(/* waitsForReplicas= */ true, /* expectsResponse= */ true);
+    requireClusterContact(/* waitsForReplicas= */ true);
     return appender.startVerification(producerId, producerEpoch, addsPartition);
   }
 
@@ -114,7 +114,7 @@ public final class LeaderRole {
   public AppendResult append(
       RecordBatch batch, AppendRequest request, @Nullable VerificationGuard guard) {
     if (request.expectedLeaderEpoch() == PartitionReplica.ANY_EPOCH) {
-      requireClusterContact(request.waitsForReplicas(), request.expectsResponse());
+      requireClusterContact(request.waitsForReplicas());
     }
     requireMinIsr(request);
     long nowMs = broker.getScheduler().getNowMs();
@@ -317,20 +317,19 @@ public final class LeaderRole {
     if (isDeposed || result == CheckResult.REFUTED) {
       recordDeposition();
     }
-    redirectPendingAppends(/* waitsForReplicas= */ false, /* expectsResponse= */ false);
   }
 
   /** Notes that this leadership has ended, although the broker's metadata still has it. */
   public void recordDeposition() {
     isDeposed = true;
-    redirectPendingAppends(/* waitsForReplicas= */ true, /* expectsResponse= */ true);
-    redirectPendingAppends(/* waitsForReplicas= */ false, /* expectsResponse= */ true);
+    redirectPendingAppends(/* waitsForReplicas= */ true);
+    redirectPendingAppends(/* waitsForReplicas= */ false);
   }
 
   /** A waiting append gets the error that a new one would, in place of its timeout. */
-  private void redirectPendingAppends(boolean waitsForReplicas, boolean expectsResponse) {
-    if (redirectsAppends(waitsForReplicas, expectsResponse)) {
-      waiters.redirectAppends(waitsForReplicas, expectsResponse);
+  private void redirectPendingAppends(boolean waitsForReplicas) {
+    if (redirectsAppends(waitsForReplicas)) {
+      waiters.redirectAppends(waitsForReplicas);
     }
   }
 
@@ -367,20 +366,19 @@ public final class LeaderRole {
         || (leadership.hasServedProducer && !hasLease());
   }
 
-  private void requireClusterContact(boolean waitsForReplicas, boolean expectsResponse) {
+  private void requireClusterContact(boolean waitsForReplicas) {
     leadership.hasServedProducer = true;
-    if (redirectsAppends(waitsForReplicas, expectsResponse)) {
+    if (redirectsAppends(waitsForReplicas)) {
       throw new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
     }
   }
 
   /**
-   * Isolation alone fails no append with {@code expectsResponse}: it may still commit, and a
-   * client's retry can lose or duplicate records. Any other has no retry and no timeout, and would
-   * retain its request's memory.
+   * Isolation alone fails no append: it may still commit, and a client's retry can lose or
+   * duplicate records.
    */
-  private boolean redirectsAppends(boolean waitsForReplicas, boolean expectsResponse) {
-    return (isDeposed || !expectsResponse) && isIsolated(waitsForReplicas);
+  private boolean redirectsAppends(boolean waitsForReplicas) {
+    return isDeposed && isIsolated(waitsForReplicas);
   }
 
   /**
