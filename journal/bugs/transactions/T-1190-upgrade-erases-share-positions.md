@@ -10,5 +10,21 @@
 - **Cost:** Deleting a classic group on 3.9 does not delete the share group of that id, although 4.4.0's replay would. If the id still has a group of another type at the load, the share group is deleted, and a later one starts at `share.auto.offset.reset`.
 - **Test:** `ReusedGroupIdTest.keepsThePartitionsOfAShareGroupWhoseSuccessorWasDeleted`, `keepsTheTopologyOfAStreamsGroupThatWasServedAgain` and `keepsTheSubscriptionOfAMemberThatWasServedAgain`.
   The case that showed the bug passes. So does one in which 0.4.0 only lists the group, and 4.4.0 continues at the right position after both.
-- **Open,** by [an independent test](../../checks/last-fixes-of-regressions.md): if the successor has only offsets, the share group's records are ignored and never deleted. After a rollback, 4.4.0 then serves the share group and hides those offsets, as it does after 0.4.0.
-  Left to try: write the share group's tombstones there, and then the classic group. `ReusedGroupIdTest.deletesAShareGroupWhoseSuccessorHasOnlyOffsets` is expected to fail.
+
+## A successor that has only offsets (fixed)
+
+- **Found by:** [an independent test](../../checks/last-fixes-of-regressions.md) of the fix above. Release 0.4.0 has the bug too.
+- **Symptom:** On 3.9.1, offsets were committed without a member under a share group's id. Towline served them, but after a rollback 4.4.0 listed the share group, returned no offsets and refused commits.
+- **Cause:** Offsets outdated no record. The load hid the share group in memory and left its records in the log, where stock prefers them. By reading, the hidden group's session timers also ran, and wrote further records.
+- **Fix:** Before it loads share groups, `GroupShard` outdates each one whose id has offsets, including pending ones. The usual repair then deletes it and writes the classic group. This replaces two special cases.
+- **Cost:** The share group no longer returns when those offsets are deleted. The order of the records does not matter, since 0.4.0's hidden group could write after the offsets.
+- **Other types:** Consumer and streams groups own the offsets of their id, so stock serves those with or without the former group. The open parts of T-1100 remain: each lacks a record, or has one that stock fails at.
+- **Test:** `ReusedGroupIdTest.deletesAShareGroupWhoseSuccessorHasOnlyOffsets`, with and without a classic tombstone.
+
+One node went through Towline, 3.9.1, Towline, compaction and 4.4.0, which had to return the offset and accept a commit. Each case ran once:
+
+| Former group | On 3.9.1 | Before the fix | After it |
+|---|---|---|---|
+| Share | A member, a deletion and a commit | Fails | Passes |
+| Share | Only a commit | Fails | Passes |
+| Consumer or streams | Either | Not run | Passes |

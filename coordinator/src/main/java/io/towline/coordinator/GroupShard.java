@@ -86,6 +86,8 @@ public final class GroupShard implements Shard {
           offsets.putPending(producerId, key, offsetTopics.bindOffset(key, value));
           groups.computeIfAbsent(key.groupId(), groupId -> new ClassicGroup(context, groupId));
         });
+    // A share group has no offsets, so those under its id belong to a successor without a record.
+    groups.keySet().forEach(records::outdateShareGroup);
     shareGroups = new ShareGroups(context, shareStates, shareBudget, groups, records);
     records.listReusedGroupIds().forEach(this::deleteOutdatedRecords);
     context.getHost().getRequestOrder().getCommittedKeys().removeIf(key -> !offsets.hasOffset(key));
@@ -97,11 +99,8 @@ public final class GroupShard implements Shard {
   private void deleteOutdatedRecords(ReusedGroupId reusedId) {
     ShardHost host = context.getHost();
     Group group = groups.get(reusedId.groupId());
-    // Offsets take precedence over a share group, which stock would serve after a repair.
     boolean isRepairable =
-        !(group instanceof ClassicGroup && reusedId.hasShareGroup())
-            && reusedId.estimateRepairBytes() <= host.getMaxRecordBytes()
-            && host.checkWritable();
+        reusedId.estimateRepairBytes() <= host.getMaxRecordBytes() && host.checkWritable();
     LOG.warn(
         "The group id {} was used by several group types. Loaded type: {}. {} {} outdated records.",
         reusedId.groupId(),

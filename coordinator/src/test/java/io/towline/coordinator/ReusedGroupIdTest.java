@@ -154,31 +154,51 @@ class ReusedGroupIdTest {
     assertThat(listGroupTypes()).isEmpty();
   }
 
-  @Test
-  void writesNoShareGroupOverTheOffsetsOfItsSuccessor() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void deletesAShareGroupWhoseSuccessorHasOnlyOffsets(boolean hasClassicTombstone) {
     writeShareGroupWithState();
-    harness.writeRecord(RecordType.CLASSIC_GROUP, KEY, null);
+    if (hasClassicTombstone) {
+      harness.writeRecord(RecordType.CLASSIC_GROUP, KEY, null);
+    }
     writeOffset();
-    int batchCount = harness.getBatches().size();
 
     harness.failOver();
 
-    assertThat(listGroupTypes()).containsExactly("classic");
+    assertThat(describeLastBatch()).containsExactly("-2", "-6", "-3", "-11", "-15", "+2");
+    assertThat(canStockReplay(/* skipsStreamsGroups= */ false)).isTrue();
+    int batchCount = harness.getBatches().size();
+    harness.failOver();
     assertThat(harness.getBatches()).hasSize(batchCount);
+    assertThat(listGroupTypes()).containsExactly("classic");
+    assertThat(harness.fetchOffset()).isCompletedWithValue(7L);
   }
 
-  // Expected to fail: journal/bugs/transactions/T-1190-upgrade-erases-share-positions.md
-  @Test
-  void deletesAShareGroupWhoseSuccessorHasOnlyOffsets() {
-    writeShareGroupWithState();
+  @ParameterizedTest
+  @ValueSource(strings = {"consumer", "streams"})
+  void keepsAGroupOfATypeThatHasOffsets(String type) {
+    writeGroup(type);
+    writeOffset();
+
+    harness.failOver();
+
+    assertThat(describeLastBatch()).containsExactly("+1");
+    assertThat(listGroupTypes()).containsExactly(type);
+    assertThat(harness.fetchOffset()).isCompletedWithValue(7L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"consumer", "streams"})
+  void deletesAGroupWhoseDeletedSuccessorIsFollowedByOffsets(String type) {
+    writeGroup(type);
     harness.writeRecord(RecordType.CLASSIC_GROUP, KEY, null);
     writeOffset();
 
     harness.failOver();
 
-    var lastBatch = describeLastBatch();
-    assertThatThrownBy(() -> assertThat(lastBatch).contains("-15"))
-        .isInstanceOf(AssertionError.class);
+    assertThat(describeLastBatch()).contains("-" + getGroupRecordType(type).code()).endsWith("+2");
+    assertThat(listGroupTypes()).containsExactly("classic");
+    assertThat(harness.fetchOffset()).isCompletedWithValue(7L);
   }
 
   @Test

@@ -117,11 +117,7 @@ final class GroupKeyIndex {
     keys.outdatedKeys.remove(key);
     keys.restoredKeys.remove(key);
     if (keys.groupCode != groupCode && (!isTombstone || code == groupCode)) {
-      keys.groupCode = groupCode;
-      keys.currentKeys.forEach(outdateListener);
-      keys.outdatedKeys.addAll(keys.currentKeys);
-      keys.currentKeys.clear();
-      keys.restoredKeys.clear();
+      changeGroupType(keys, groupCode);
       if (!isTombstone) {
         restoreGroupKeys(keys);
       }
@@ -138,6 +134,21 @@ final class GroupKeyIndex {
         restoreGroupKeys(keys);
       }
     }
+  }
+
+  void outdateShareGroup(String groupId) {
+    GroupKeys keys = keysByGroupId.get(groupId);
+    if (keys != null && keys.groupCode == RecordType.SHARE_EPOCH.code()) {
+      changeGroupType(keys, RecordType.CLASSIC_GROUP.code());
+    }
+  }
+
+  private void changeGroupType(GroupKeys keys, int groupCode) {
+    keys.groupCode = groupCode;
+    keys.currentKeys.forEach(outdateListener);
+    keys.outdatedKeys.addAll(keys.currentKeys);
+    keys.currentKeys.clear();
+    keys.restoredKeys.clear();
   }
 
   private void restoreGroupKeys(GroupKeys keys) {

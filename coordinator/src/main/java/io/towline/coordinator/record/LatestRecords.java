@@ -162,6 +162,11 @@ public class LatestRecords {
     });
   }
 
+  /** Outdates the records of the share group {@code groupId}, if there is one. */
+  public void outdateShareGroup(String groupId) {
+    groupKeys.outdateShareGroup(groupId);
+  }
+
   public List<ReusedGroupId> listReusedGroupIds() {
     var reusedIds = new ArrayList<ReusedGroupId>();
     for (var group : groupKeys.listGroupsWithOutdatedKeys()) {

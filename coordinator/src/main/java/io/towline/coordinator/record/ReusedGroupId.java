@@ -44,10 +44,6 @@ public record ReusedGroupId(
     }
   }
 
-  public boolean hasShareGroup() {
-    return currentRecords.containsKey(RecordType.SHARE_TOPICS.encodeKey(new GroupKey(groupId)));
-  }
-
   public long estimateRepairBytes() {
     var totalBytes = new LongAdder();
     visitRepairRecords((key, value) ->

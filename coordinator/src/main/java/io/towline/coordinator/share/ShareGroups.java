@@ -74,8 +74,7 @@ public final class ShareGroups {
           member.previousEpoch = value.previousMemberEpoch();
           member.assignment = value.assignedPartitions();
         });
-    // A release without share groups may have stored offsets under the id.
-    loaded.forEach(groups::putIfAbsent);
+    groups.putAll(loaded);
   }
 
   /** Checks whether {@code request} could undo a later heartbeat of its member. */
