@@ -11,12 +11,14 @@ import java.util.function.Consumer;
  *
  * @param waitsForReplicas whether the batch must be on the disks of all in-sync replicas, and not
  *     only on the leader's
+ * @param expectsResponse false for {@code acks=0}
  * @param callback runs on {@code executor}, in the order of the appends
  * @param comparison the result for the stored batch that has this batch's sequence
  */
 public record AppendRequest(
     int expectedLeaderEpoch,
     boolean waitsForReplicas,
+    boolean expectsResponse,
     int timeoutMs,
     Executor executor,
     Consumer<ErrorCode> callback,
@@ -31,6 +33,7 @@ public record AppendRequest(
     this(
         expectedLeaderEpoch,
         waitsForReplicas,
+        /* expectsResponse= */ true,
         timeoutMs,
         executor,
         callback,

@@ -11,7 +11,11 @@ public final class ReplicaWaiters {
   private final LocalBroker broker;
   private final OffsetWaiters durabilityWaiters = new OffsetWaiters();
   private final OffsetWaiters commitWaiters = new OffsetWaiters();
+  private final OffsetWaiters oneWayWaiters = new OffsetWaiters();
   private final DeadlineTimer timer = createTimer(new WeakReference<>(this));
+
+  /** The end of the completed {@code acks=0} appends, until {@link #completeDurable} reaches it. */
+  private long oneWayEndOffset = Long.MAX_VALUE;
 
   ReplicaWaiters(PartitionReplica lock, LocalBroker broker) {
     this.lock = lock;
@@ -30,7 +34,10 @@ public final class ReplicaWaiters {
 
   /** Answers {@code request} once its watermark reaches {@code endOffset}, or at its timeout. */
   public void addAppend(AppendRequest request, long endOffset, Scheduler scheduler, long nowMs) {
-    OffsetWaiters waiters = request.waitsForReplicas() ? commitWaiters : durabilityWaiters;
+    OffsetWaiters waiters =
+        request.waitsForReplicas()
+            ? commitWaiters
+            : request.expectsResponse() ? durabilityWaiters : oneWayWaiters;
     long deadlineMs = nowMs + request.timeoutMs();
     waiters.add(
         endOffset,
@@ -47,9 +54,23 @@ public final class ReplicaWaiters {
         endOffset, Long.MAX_VALUE, /* isRedirectable= */ false, executor, _ -> retry.run());
   }
 
-  /** Returns whether any request has completed. */
+  /** Completes the appends with {@code acks=0} up to {@code offset}. */
+  public void completeOneWay(long offset) {
+    if (oneWayWaiters.completeUpTo(offset)) {
+      oneWayEndOffset = offset;
+    }
+  }
+
+  /**
+   * Returns whether {@code durableOffset} has reached a further request, including one that {@link
+   * #completeOneWay} has completed.
+   */
   public boolean completeDurable(long durableOffset) {
-    return durabilityWaiters.completeUpTo(durableOffset);
+    boolean coversOneWay = oneWayEndOffset <= durableOffset;
+    if (coversOneWay) {
+      oneWayEndOffset = Long.MAX_VALUE;
+    }
+    return durabilityWaiters.completeUpTo(durableOffset) || coversOneWay;
   }
 
   public void completeCommitted(long committedOffset) {
@@ -60,11 +81,16 @@ public final class ReplicaWaiters {
   public void redirectAppends(boolean waitsForReplicas) {
     (waitsForReplicas ? commitWaiters : durabilityWaiters)
         .failRedirectable(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+    if (!waitsForReplicas) {
+      oneWayWaiters.failRedirectable(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+    }
   }
 
   void failAll(ErrorCode error) {
     commitWaiters.failAll(error);
     durabilityWaiters.failAll(error);
+    oneWayWaiters.failAll(error);
+    oneWayEndOffset = Long.MAX_VALUE;
   }
 
   private void expireWaiters() {

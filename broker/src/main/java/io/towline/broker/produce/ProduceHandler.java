@@ -489,6 +489,7 @@ public final class ProduceHandler {
         return new AppendRequest(
             PartitionReplica.ANY_EPOCH,
             request.acks() == -1,
+            request.acks() != 0,
             // Without a response the client's timeout means nothing.
             request.acks() == 0 ? Integer.MAX_VALUE : request.timeoutMs(),
             executor,

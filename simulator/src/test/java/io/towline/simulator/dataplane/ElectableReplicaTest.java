@@ -250,19 +250,20 @@ class ElectableReplicaTest {
     assertThat(replicas.isReplicatingBacklog()).isFalse();
   }
 
-  @Test
-  void stoppingLeaderReportsItsBacklogAndAddsNoneToIt() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void stoppingLeaderReportsItsBacklogAndAddsNoneToIt(int acks) {
     cluster.writeAndCommit("a");
     assertThat(cluster.getBroker(2).getPlane().getReplicas().beginShutdown()).isEmpty();
     cluster.getBroker(2).isIsolated = true;
     cluster.getBroker(3).isIsolated = true;
     setIsr(1);
-    assertThat(cluster.awaitError(leader.produce(1, Batches.createBatch("b"))))
+    assertThat(cluster.awaitError(leader.produce(acks, Batches.createBatch("b"))))
         .isEqualTo(ErrorCode.NONE);
 
     assertThat(leader.getPlane().getReplicas().beginShutdown())
         .containsExactly(cluster.getTopicId());
-    var write = leader.produce(1, Batches.createBatch("c"));
+    var write = leader.produce(acks, Batches.createBatch("c"));
     cluster.runFor(ScriptedCluster.EXCHANGE_MS);
     assertThat(write).isNotDone();
   }

@@ -1,7 +1,6 @@
 package io.towline.simulator.dataplane;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.ErrorCode;
 import java.io.IOException;
@@ -51,15 +50,59 @@ class IsolatedBrokerTest {
     assertThat(cluster.awaitError(later)).isEqualTo(ErrorCode.NONE);
   }
 
-  // Expected to fail: journal/bugs/replication/R-1200-acks-zero-retains-memory.md
+  // journal/bugs/replication/R-1200-acks-zero-retains-memory.md
   @Test
   void isolatedLeaderReleasesAnAppendWithoutAResponse() throws IOException {
     ScriptedBroker leader = isolateLeader();
-    var pending = leader.produce(0, Batches.createBatch("b"));
-    cluster.runFor(120_000);
+    leader.isDiskStalled = true;
+    var earlier = leader.produce(0, Batches.createBatch("b"));
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    assertThat(earlier).isNotDone();
+    leader.isDiskStalled = false;
+    cluster.runFor(4_000);
+    assertThat(leader.getReplica(0).getLeadership().isIsolatedLeader()).isTrue();
+    var withResponse = leader.produce(1, Batches.createBatch("c"));
+    var later = leader.produce(0, Batches.createBatch("d"));
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
 
-    assertThat(leader.readLog()).containsExactly("a", "b");
-    assertThatThrownBy(() -> assertThat(pending).isDone()).isInstanceOf(AssertionError.class);
+    assertThat(earlier).isDone();
+    assertThat(later).isDone();
+    assertThat(withResponse).isNotDone();
+    // An error would close the connection.
+    assertThat(cluster.awaitError(earlier)).isEqualTo(ErrorCode.NONE);
+    assertThat(cluster.awaitError(later)).isEqualTo(ErrorCode.NONE);
+    assertThat(leader.readLog()).containsExactly("a", "b", "c", "d");
+
+    leader.getReplica(0).getLeadership().recordSuccessor(cluster.getPartition().leaderEpoch() + 1);
+    assertThat(cluster.awaitError(leader.produce(0, Batches.createBatch("e"))))
+        .isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+  }
+
+  @Test
+  void releasedAppendIsABacklogOnceAcksOneWouldAcknowledgeIt() {
+    ScriptedBroker leader = isolateLeader();
+    assertThat(cluster.awaitError(leader.produce(0, Batches.createBatch("b"))))
+        .isEqualTo(ErrorCode.NONE);
+    cluster.electLeader(1, 1);
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+
+    assertThat(leader.getPlane().getReplicas().beginShutdown()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void releasedAppendLeavesTheBacklogUnchanged(int backlogSize) {
+    cluster.getBroker(2).isIsolated = true;
+    cluster.getBroker(3).isIsolated = true;
+    if (backlogSize > 0) {
+      assertThat(cluster.awaitError(cluster.getBroker(1).produce(1, Batches.createBatch("b"))))
+          .isEqualTo(ErrorCode.NONE);
+    }
+    ScriptedBroker leader = isolateLeader();
+    assertThat(cluster.awaitError(leader.produce(0, Batches.createBatch("c"))))
+        .isEqualTo(ErrorCode.NONE);
+
+    assertThat(leader.getPlane().getReplicas().beginShutdown()).hasSize(backlogSize);
   }
 
   // journal/bugs/replication/R-062-isolated-leader-names-itself.md

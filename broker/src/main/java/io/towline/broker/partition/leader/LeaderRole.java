@@ -433,12 +433,16 @@ public final class LeaderRole {
   private void completeDurableWaiters() {
     effects.sendProposal(
         leadership.proposeBacklogMark(getLog().getHighWatermark(), replica.getMinIsrSize()));
+    long durableOffset = getLog().getDurableEndOffset();
     long offset =
         leadership.getLeaderAcknowledgeableOffset(
-            getLog().getDurableEndOffset(),
+            durableOffset,
             getLog().getHighWatermark(),
             replica.getMinIsrSize(),
             broker.expectsElection(replica.getId(), replica.getReplicaLog().getStore()));
+    // An acks=0 append has no timeout, and retains its request's memory. Its wait slows its producer
+    // during a handover, but without a lease no ISR change may end that wait.
+    waiters.completeOneWay(offset < durableOffset && !hasLease() ? durableOffset : offset);
     if (waiters.completeDurable(offset)) {
       leadership.recordLeaderAcknowledgement(offset);
       replica.recordBacklogEnd(offset);
