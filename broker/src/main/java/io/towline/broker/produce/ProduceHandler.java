@@ -2,7 +2,6 @@ package io.towline.broker.produce;
 
 import static java.util.Objects.requireNonNull;
 
-import io.towline.broker.client.KafkajsRequest;
 import io.towline.broker.partition.AppendRequest;
 import io.towline.broker.partition.PartitionId;
 import io.towline.broker.partition.PartitionReplica;
@@ -29,14 +28,10 @@ import io.towline.protocol.acl.ResourceType;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.data.ProduceResponse;
 import io.towline.protocol.record.RecordBatch;
-import io.towline.storage.space.SpaceUse;
-import io.towline.storage.store.LogStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -147,113 +142,9 @@ public final class ProduceHandler {
           return;
         }
       }
-      checkValidationBudget();
-      checkSpace();
-      checkBacklogs();
+      new ProduceAdmission(producer, appends, backlogs).checkResources(clock.getNowMs());
       appends.forEach(Append::start);
       countDown();
-    }
-
-    /** Other clients retry only the batches that exceeded the budget, and so make progress. */
-    private void checkValidationBudget() {
-      if (!producer.client().losesRecordsInRetries()) {
-        return;
-      }
-      for (Append append : appends) {
-        ApiException failure = append.validationFailure;
-        if (failure != null && failure.error() == ErrorCode.REQUEST_TIMED_OUT) {
-          append.validationFailure = null;
-          refuseFinally(String.valueOf(failure.getMessage()));
-        }
-      }
-    }
-
-    private void checkSpace() {
-      // Every client retries this error, and none refreshes its metadata for it.
-      ErrorCode error = ErrorCode.NOT_ENOUGH_REPLICAS;
-      Map<LogStore, Integer> newLogCounts = new HashMap<>();
-      for (Append append : appends) {
-        if (append.target == null
-            || append.validBatch == null
-            || append.validationFailure != null) {
-          continue;
-        }
-        LogStore store = append.target.getStore();
-        if (!store.getSpace().allowsWrite(SpaceUse.PRODUCE)) {
-          if (append.target.isLeader()) {
-            refuseDirectory(store, error, "The batch was not appended: the broker's disk is full");
-          }
-        } else if (append.target.getLog().getEndOffset() == 0
-            && append.target.isLeader()
-            && !store.getSpace().allowsNewLogs(newLogCounts.merge(store, 1, Integer::sum))) {
-          String message = "The batch was not appended: the broker's disk lacks inodes";
-          if (producer.client().losesRecordsInRetries()
-              || producer.version() <= KafkajsRequest.LAST_VERSION) {
-            refuseDirectory(store, error, message);
-          } else {
-            // The admitted batches make the directory full, which moves its leaderships.
-            append.validationFailure = new ApiException(error, message);
-          }
-        }
-      }
-    }
-
-    /**
-     * Refuses the batches for {@code store}, or all in a version of kafkajs, which may be
-     * unrecognized and loses records after a partial refusal. A batch that has another leader is
-     * redirected instead.
-     */
-    private void refuseDirectory(LogStore store, ErrorCode retriableError, String message) {
-      if (producer.client().losesRecordsInRetries()) {
-        refuseFinally(message);
-        return;
-      }
-      var refusal = new ApiException(retriableError, message);
-      for (Append append : appends) {
-        if (append.validationFailure == null
-            && append.target != null
-            && (append.target.getStore().equals(store)
-                || producer.version() <= KafkajsRequest.LAST_VERSION)) {
-          append.validationFailure =
-              append.target.isLeader()
-                  ? refusal
-                  : new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
-        }
-      }
-    }
-
-    /**
-     * Refuses kafkajs's request for lack of a resource. After an error, it reuses the sequences of
-     * all its batches, and its retry can lose records, so it gets a final error for all.
-     */
-    private void refuseFinally(String message) {
-      var refusal = new ApiException(ErrorCode.POLICY_VIOLATION, message);
-      appends.stream()
-          .filter(append -> append.validationFailure == null)
-          .forEach(append -> append.validationFailure = refusal);
-    }
-
-    private void checkBacklogs() {
-      long nowMs = clock.getNowMs();
-      for (Append append : appends) {
-        if (append.target == null
-            || append.validBatch == null
-            || append.validationFailure != null) {
-          continue;
-        }
-        DiskBacklogs.Decision decision =
-            backlogs.admitBatch(
-                append.target.getStore(), append.validBatch.sizeBytes(), producer, nowMs);
-        if (decision != DiskBacklogs.Decision.ACCEPT) {
-          producer.backpressure().run();
-        }
-        if (decision == DiskBacklogs.Decision.REFUSE) {
-          refuseDirectory(
-              append.target.getStore(),
-              ErrorCode.REQUEST_TIMED_OUT,
-              "The batch was not appended: the broker's disk is overloaded");
-        }
-      }
     }
 
     private ErrorCode checkTopic(ProduceRequest.Topic data, @Nullable Topic topic) {
@@ -287,7 +178,7 @@ public final class ProduceHandler {
     }
 
     /** One partition of the request. */
-    private final class Append {
+    private final class Append extends ProduceAdmission.Candidate {
       private final @Nullable Topic topic;
       private final int index;
       private final ProduceResponse.Partition[] results;
@@ -295,11 +186,8 @@ public final class ProduceHandler {
       private final ErrorCode topicError;
       private final @Nullable Records records;
       private long logStartOffset = -1;
-      private @Nullable PartitionReplica target;
       private int targetEpoch = -1;
       private @Nullable RecordBatch received;
-      private @Nullable RecordBatch validBatch;
-      private @Nullable ApiException validationFailure;
       private @Nullable TransactionWatch watch;
       private boolean usesLogAppendTime;
       private BatchComparison comparison = BatchComparison.NONE;
