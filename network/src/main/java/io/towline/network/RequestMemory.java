@@ -42,6 +42,9 @@ public interface RequestMemory extends MemoryMeter {
 
         @Override
         public void setCancellation(Runnable cancellation) {}
+
+        @Override
+        public void setCloseListener(Runnable listener) {}
       };
 
   /**
@@ -106,4 +109,7 @@ public interface RequestMemory extends MemoryMeter {
    * memory by closing it. {@code cancellation} runs on the connection's event loop.
    */
   void setCancellation(Runnable cancellation);
+
+  /** The same for a request whose connection the server must not close to reclaim this memory. */
+  void setCloseListener(Runnable listener);
 }

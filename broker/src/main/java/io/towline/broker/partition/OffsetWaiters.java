@@ -2,6 +2,7 @@ package io.towline.broker.partition;
 
 import io.towline.protocol.ErrorCode;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
@@ -53,6 +54,18 @@ final class OffsetWaiters {
   void failRedirectable(ErrorCode error) {
     waiters.stream().filter(Waiter::isRedirectable).forEach(waiter -> waiter.complete(error));
     waiters.removeIf(Waiter::isRedirectable);
+  }
+
+  /** Times out the waiter with {@code callback}, unless it has completed. */
+  void cancel(Consumer<ErrorCode> callback) {
+    for (Iterator<Waiter> iterator = waiters.iterator(); iterator.hasNext(); ) {
+      Waiter waiter = iterator.next();
+      if (waiter.callback.equals(callback)) {
+        iterator.remove();
+        waiter.complete(ErrorCode.REQUEST_TIMED_OUT);
+        return;
+      }
+    }
   }
 
   /** Fails the waiters that have timed out, and returns the earliest deadline that remains. */

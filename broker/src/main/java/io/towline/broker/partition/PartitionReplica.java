@@ -280,6 +280,11 @@ public final class PartitionReplica {
     return result;
   }
 
+  /** Times out {@code request} now if it still waits. Its batch stays in the log. */
+  public synchronized void cancelAppend(AppendRequest request) {
+    waiters.cancelAppend(request);
+  }
+
   /**
    * Acknowledges {@code received} if it is a retry. Otherwise returns null, and appends nothing.
    */

@@ -34,10 +34,7 @@ public final class ReplicaWaiters {
 
   /** Answers {@code request} once its watermark reaches {@code endOffset}, or at its timeout. */
   public void addAppend(AppendRequest request, long endOffset, Scheduler scheduler, long nowMs) {
-    OffsetWaiters waiters =
-        request.waitsForReplicas()
-            ? commitWaiters
-            : request.expectsResponse() ? durabilityWaiters : oneWayWaiters;
+    OffsetWaiters waiters = selectWaiters(request);
     long deadlineMs = nowMs + request.timeoutMs();
     waiters.add(
         endOffset,
@@ -46,6 +43,17 @@ public final class ReplicaWaiters {
         request.executor(),
         request.callback());
     timer.arm(scheduler, deadlineMs);
+  }
+
+  void cancelAppend(AppendRequest request) {
+    selectWaiters(request).cancel(request.callback());
+  }
+
+  private OffsetWaiters selectWaiters(AppendRequest request) {
+    if (request.waitsForReplicas()) {
+      return commitWaiters;
+    }
+    return request.expectsResponse() ? durabilityWaiters : oneWayWaiters;
   }
 
   /** Runs {@code retry} once {@code endOffset} is durable, or at {@link #failAll}. */

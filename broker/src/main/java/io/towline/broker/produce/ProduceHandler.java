@@ -144,6 +144,12 @@ public final class ProduceHandler {
       }
       new ProduceAdmission(producer, appends, backlogs).checkResources(clock.getNowMs());
       appends.forEach(Append::start);
+      if (request.acks() != 0 && !replicas.getBroker().getLease().isValid(startMs)) {
+        // No ISR change may end the wait, and closed producers would fill the request memory.
+        producer
+            .memory()
+            .setCloseListener(() -> executor.execute(() -> appends.forEach(Append::cancelWait)));
+      }
       countDown();
     }
 
@@ -189,6 +195,7 @@ public final class ProduceHandler {
       private int targetEpoch = -1;
       private @Nullable RecordBatch received;
       private @Nullable TransactionWatch watch;
+      private @Nullable AppendRequest appendRequest;
       private boolean usesLogAppendTime;
       private BatchComparison comparison = BatchComparison.NONE;
 
@@ -374,7 +381,7 @@ public final class ProduceHandler {
       private AppendRequest createRequest(RecordBatch batch) {
         int batchRecordCount = batch.recordCount();
         int batchBytes = batch.sizeBytes();
-        return new AppendRequest(
+        appendRequest = new AppendRequest(
             PartitionReplica.ANY_EPOCH,
             request.acks() == -1,
             request.acks() != 0,
@@ -384,6 +391,13 @@ public final class ProduceHandler {
             error -> completeOnceChecked(error, batchRecordCount, batchBytes),
             producer.client(),
             comparison);
+        return appendRequest;
+      }
+
+      private void cancelWait() {
+        if (appendRequest != null) {
+          requireNonNull(target).cancelAppend(appendRequest);
+        }
       }
 
       private void setResult(AppendResult result) {

@@ -62,4 +62,9 @@ record QuotaLimitedMemory(RequestMemory delegate, IntSupplier quotaAllowanceByte
   public void setCancellation(Runnable cancellation) {
     delegate.setCancellation(cancellation);
   }
+
+  @Override
+  public void setCloseListener(Runnable listener) {
+    delegate.setCloseListener(listener);
+  }
 }

@@ -2,6 +2,10 @@ package io.towline.simulator.dataplane;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.towline.config.resource.MemoryPool;
+import io.towline.network.RequestMemory;
+import io.towline.network.transport.memory.ConnectionMemory;
+import io.towline.network.transport.memory.TrafficMemory;
 import io.towline.protocol.ErrorCode;
 import java.io.IOException;
 import java.util.Map;
@@ -76,6 +80,34 @@ class IsolatedBrokerTest {
     leader.getReplica(0).getLeadership().recordSuccessor(cluster.getPartition().leaderEpoch() + 1);
     assertThat(cluster.awaitError(leader.produce(0, Batches.createBatch("e"))))
         .isEqualTo(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 1})
+  void isolatedLeaderReleasesOnlyTheAppendOfAClosedConnection(int acks) throws IOException {
+    ScriptedBroker leader = isolateLeader();
+    var earlier = leader.produce(acks, Batches.createBatch("b"));
+    var traffic = new TrafficMemory("limit", new MemoryPool(1 << 20), () -> 0);
+    var memory = new ConnectionMemory(traffic, _ -> {}).openReservation(0, false);
+    leader.produceMemory = memory;
+    var abandoned = leader.produce(acks, Batches.createBatch("c"));
+    leader.produceMemory = RequestMemory.UNCOUNTED;
+    var later = leader.produce(acks, Batches.createBatch("d"));
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+    assertThat(abandoned).isNotDone();
+
+    memory.cancel();
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
+
+    assertThat(abandoned).isDone();
+    assertThat(cluster.awaitError(abandoned)).isNotEqualTo(ErrorCode.NONE);
+    assertThat(earlier).isNotDone();
+    assertThat(later).isNotDone();
+    leader.isIsolated = false;
+    cluster.runFor(4_000);
+    assertThat(cluster.awaitError(earlier)).isEqualTo(ErrorCode.NONE);
+    assertThat(cluster.awaitError(later)).isEqualTo(ErrorCode.NONE);
+    assertThat(leader.readLog()).containsExactly("a", "b", "c", "d");
   }
 
   @Test

@@ -90,6 +90,7 @@ final class ScriptedBroker {
   boolean isCatchUpIsolated;
   boolean isMetadataDelayed;
   ClientProfile client = ClientProfile.DEFAULT;
+  RequestMemory produceMemory = RequestMemory.UNCOUNTED;
   int produceVersion = 12;
   int followerFetchCount;
 
@@ -306,7 +307,7 @@ final class ScriptedBroker {
                 LISTENER,
                 scheduler,
                 () -> {},
-                RequestMemory.UNCOUNTED,
+                produceMemory,
                 task -> task.accept(scheduler),
                 result::complete,
                 client));

@@ -72,6 +72,9 @@ public final class ConnectionMemory implements MemoryMeter {
     @GuardedBy("ConnectionMemory.this")
     private @Nullable Runnable cancellation;
 
+    @GuardedBy("ConnectionMemory.this")
+    private @Nullable Runnable closeListener;
+
     /** Belongs to the handler until it answers, so {@link #close} must not release it. */
     private @Nullable ResponseBuffers buffers;
 
@@ -193,6 +196,13 @@ public final class ConnectionMemory implements MemoryMeter {
       }
     }
 
+    @Override
+    public void setCloseListener(Runnable listener) {
+      synchronized (ConnectionMemory.this) {
+        closeListener = listener;
+      }
+    }
+
     /**
      * Throws {@link MemoryLimitException} if this decoded request would take memory that responses
      * need. A controller answers its waiting requests only once the voters have fetched.
@@ -220,7 +230,7 @@ public final class ConnectionMemory implements MemoryMeter {
     public void cancel() {
       Runnable action;
       synchronized (ConnectionMemory.this) {
-        action = cancellation;
+        action = cancellation == null ? closeListener : cancellation;
       }
       if (action != null) {
         action.run();
@@ -235,6 +245,7 @@ public final class ConnectionMemory implements MemoryMeter {
         update(retainedBytes - reclaimable, reclaimable - sizeBytes);
         sizeBytes = 0;
         cancellation = null;
+        closeListener = null;
         if (chargedBytes > 0) {
           progressNanos = traffic.getNowNanos();
         }
