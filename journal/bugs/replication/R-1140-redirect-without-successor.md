@@ -10,6 +10,6 @@
   refreshes its metadata. With the pause of 20 s, six kafkajs and three librdkafka producers lost and duplicated nothing (one run).
 - **Rejected:** An exception for kafkajs, which leaves the duplicates of other clients and depends on its recognition. A redirect only with a known successor, without the converted errors, which restores R-19 for a leader that reaches no node.
 - **Cost:** A leader that reaches no node keeps its producers until their request's timeout: librdkafka waited 30.2 s instead of 10.4 s (one run each; the broker was exempt, and otherwise took about 3 s). It keeps
-  those with `acks=0` until they refresh their metadata, as on stock. A leader that is cut off only from the quorum delayed librdkafka for 3 to 4 s.
+  those with `acks=0` until they refresh their metadata, as on stock ([R-1200](R-1200-acks-zero-retains-memory.md)). A leader that is cut off only from the quorum delayed librdkafka for 3 to 4 s.
   A Java producer may refresh its metadata from the leader that reaches no node ([R-62](R-062-isolated-leader-names-itself.md)), and each such attempt now takes a timeout: four resumed after 34, 45, 60 and over 65 s, instead of 4, 8, 18 and 28 s (one run each).
 - **Test:** `IsolatedBrokerTest.isolatedLeaderWithoutASuccessorFailsNoAppendBeforeItsTimeout`, `.redirectsPendingAndNewAppendsOnceASuccessorIsKnown`, and `SuccessorLookupTest.isolatedLeaderReportsItsSuccessor`.

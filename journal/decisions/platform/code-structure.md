@@ -11,7 +11,7 @@ The restructurings had removed most cycles, but no test covered `broker` or `coo
 | Partition keys | The controller and the coordinator share `PartitionKey` | The broker's `PartitionId` is the same pair |
 | Class names | No two top-level classes of the shipped modules share a name | The benchmarks, simulator and test kit repeat some |
 | Storage's interface | Nothing outside `storage` uses its write-ahead log. `FillerBatches` has what the broker needs to know of fillers | The broker still lists a log's `Segment`s for uploads and gap checks, and reads stock's producer snapshots, which are also the format of the remote store |
-| Large files | `ResponseReader`, `ProduceHandler`, `GroupShard` and `ClusterScenario` each had two or three jobs, and were split | `PartitionLog` and `ProducerStates` each keep one state under one lock or budget. A split would have exposed those fields |
+| Large files | `ResponseReader`, `ProduceHandler`, `GroupShard` and `ClusterScenario` each had two or three jobs, and were split. `ProduceHandler` later gained the checks of resources, which are now in `ProduceAdmission` | `PartitionLog` and `ProducerStates` each keep one state under one lock or budget. A split would have exposed those fields |
 | Old nodes | The branch for a 0.2.0 leader's ISR changes and the padding for 0.1.0's reader are gone | `towline.fixed.replication.topics` is still written, since deleting it is the documented way to resume an expansion |
 
 A search for runs of six or more equal lines found no repeated logic in the shipped modules, only schemas, signatures and argument lists.

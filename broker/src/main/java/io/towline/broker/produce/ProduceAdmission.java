@@ -61,9 +61,7 @@ final class ProduceAdmission {
     ErrorCode error = ErrorCode.NOT_ENOUGH_REPLICAS;
     Map<LogStore, Integer> newLogCounts = new HashMap<>();
     for (Candidate append : appends) {
-      if (append.target == null
-          || append.validBatch == null
-          || append.validationFailure != null) {
+      if (append.target == null || append.validBatch == null || append.validationFailure != null) {
         continue;
       }
       LogStore store = append.target.getStore();
@@ -103,9 +101,7 @@ final class ProduceAdmission {
           && (append.target.getStore().equals(store)
               || producer.version() <= KafkajsRequest.LAST_VERSION)) {
         append.validationFailure =
-            append.target.isLeader()
-                ? refusal
-                : new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
+            append.target.isLeader() ? refusal : new ApiException(ErrorCode.NOT_LEADER_OR_FOLLOWER);
       }
     }
   }
@@ -123,9 +119,7 @@ final class ProduceAdmission {
 
   private void checkBacklogs(long nowMs) {
     for (Candidate append : appends) {
-      if (append.target == null
-          || append.validBatch == null
-          || append.validationFailure != null) {
+      if (append.target == null || append.validBatch == null || append.validationFailure != null) {
         continue;
       }
       DiskBacklogs.Decision decision =

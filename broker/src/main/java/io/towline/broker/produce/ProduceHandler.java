@@ -381,16 +381,17 @@ public final class ProduceHandler {
       private AppendRequest createRequest(RecordBatch batch) {
         int batchRecordCount = batch.recordCount();
         int batchBytes = batch.sizeBytes();
-        appendRequest = new AppendRequest(
-            PartitionReplica.ANY_EPOCH,
-            request.acks() == -1,
-            request.acks() != 0,
-            // Without a response the client's timeout means nothing.
-            request.acks() == 0 ? Integer.MAX_VALUE : request.timeoutMs(),
-            executor,
-            error -> completeOnceChecked(error, batchRecordCount, batchBytes),
-            producer.client(),
-            comparison);
+        appendRequest =
+            new AppendRequest(
+                PartitionReplica.ANY_EPOCH,
+                request.acks() == -1,
+                request.acks() != 0,
+                // Without a response the client's timeout means nothing.
+                request.acks() == 0 ? Integer.MAX_VALUE : request.timeoutMs(),
+                executor,
+                error -> completeOnceChecked(error, batchRecordCount, batchBytes),
+                producer.client(),
+                comparison);
         return appendRequest;
       }
 

@@ -440,7 +440,8 @@ public final class LeaderRole {
             getLog().getHighWatermark(),
             replica.getMinIsrSize(),
             broker.expectsElection(replica.getId(), replica.getReplicaLog().getStore()));
-    // An acks=0 append has no timeout, and retains its request's memory. Its wait slows its producer
+    // An acks=0 append has no timeout, and retains its request's memory. Its wait slows its
+    // producer
     // during a handover, but without a lease no ISR change may end that wait.
     waiters.completeOneWay(offset < durableOffset && !hasLease() ? durableOffset : offset);
     if (waiters.completeDurable(offset)) {
