@@ -193,6 +193,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [A rebalance on 306 brokers, beside 0.4.0 and stock](measurements/rebalance-at-306-brokers.md)
 - [A zone's loss and return at 1,008 brokers](measurements/zone-loss-at-1008-brokers.md)
 - [A zone's partition, restart and power loss at 1,008 brokers, with transactions](measurements/zone-partition-at-1008-brokers.md)
+- [A rack's restart and a zone's power loss at 1,008 brokers](measurements/rack-restart-at-1008-brokers.md)
 - [Where a rebalance's time goes](measurements/where-time-goes.md)
 
 ## Checks and reviews
