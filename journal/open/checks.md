@@ -37,21 +37,8 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 
 ## Known issues without an expected-to-fail test
 
-Towline's code decides these entries of docs/known-issues.md. The next section has those at the limits.
-
-| Entry | Nearest test, which passes |
-|---|---|
-| No reads without the quorum and two followers ([R-202](../bugs/replication/R-202-deposed-leader-serves-deleted-records.md)), and DeleteRecords without followers ([R-580](../bugs/replication/R-580-one-failure-stops-reads.md)) | `ReadLeaseTest` requires both refusals |
-| A deleted topic's name is blocked ([R-581](../bugs/replication/R-581-killed-voter-blocks-name.md)) | `NameReuseBarrierTest.refusesAfterAnUnprovenExitUntilTheBrokerReturns` |
-| Nothing expires by age after a start, which has no bug id | `ClusterClocksTest.expiresNothingUntilAnUnreachablePeerIsUnregistered` |
-| A repair waits for a reliable peer ([D-560](../bugs/storage/D-560-repair-imports-lost-records.md)) | `CompactedRepairTest.refusesAPeerWithUnreliableGapsThatLacksALastValue` |
-| A jittering link causes no handover ([Q-800](../bugs/quorum/Q-800-load-causes-slow-link-handover.md)) | `SlowLeaderTest.sendStallsOfALoadedLeaderCauseNoHandover` |
-| A delayed commit on an open connection runs, and kafka-go's rewind is refused ([T-70](../bugs/transactions/T-070-sarama-rewind.md)) | `DelayedRequestTest.clientsThatCommitOnceRewindAfterAMoveAndAfterAnotherClientsCommit` |
-| A valid transaction of a KIP-848 application is aborted ([T-84](../bugs/transactions/T-084-commit-of-regained-partition.md)) | `ConsumerGroupTest.refusesOneTransactionOfAnExpiredMemberUnlessItHasFetchedOffsets` |
-| The leaders of kafkajs's topics stay unbalanced ([R-603](../bugs/replication/R-603-kafkajs-prevents-returns.md)) | `PlannedOperationsTest.leadershipsReturnFromBrokersThatAreExemptForAnotherTopic` |
-| No start without free bytes ([D-650](../bugs/storage/D-650-no-start-on-full-volume.md)) | None is named; the expected failure is for inodes |
-| Writes wait for many copies from stock, which has no bug id | None is named |
-| A former streams group has no visible offsets on 4.0 ([T-1100](../bugs/transactions/T-1100-second-swap-revives-groups.md)) | None |
+Towline's code decides one entry of docs/known-issues.md that has none, because it needs a stock process: a former streams group has no visible offsets on 4.0 ([T-1100](../bugs/transactions/T-1100-second-swap-revives-groups.md)).
+The next section has those at the limits.
 
 One check [was lost when tests changed](../checks/remaining-fixes-and-removed-tests.md#changed-tests): a bound on the attempts of a listing without duplicates after a restart.
 

@@ -7,4 +7,4 @@
 - **Cost:** With three voters, a handover for 5% loss takes 3.6 s instead of 2.9 (simulated median; worst 7.5 instead of 5.0). A link that only jitters, or a machine that lacks processor time, no longer causes one.
 - **Tests:** `SlowLeaderTest.sendStallsOfALoadedLeaderCauseNoHandover` and `schedulingDelaysOfALoadedLeaderCauseNoHandover`.
 - **Open:** An independent test congested the leader's link four times a second. The median change took 200 ms instead of 15, and no handover followed in 12 s; release 0.4.0 handed over after 2.5 s (two runs each).
-  One probe through an empty queue hides an interval's delay. This has no expected-to-fail test: `sendStallsOfALoadedLeaderCauseNoHandover` requires no handover for similar delays.
+  One probe through an empty queue hides an interval's delay. Expected to fail: `SlowLeaderTest.leaderWhoseLinkIsCongestedInBurstsHandsOver`. A fix must still pass `sendStallsOfALoadedLeaderCauseNoHandover`, which has similar delays.

@@ -6,3 +6,4 @@
 - **Fix:** A leader serves records only under a [read lease](../../decisions/replication/read-lease.md), which a successor's DeleteRecords outwaits if a replica is absent.
 - **Cost:** No reads while the quorum and two followers are unreachable; [R-580](R-580-one-failure-stops-reads.md) has the rule for one, and what stays open. A partition's first Fetch in an epoch waits for one round trip. DeleteRecords can wait until 3 s after an election, or 17 s with 1,000 brokers.
 - **Test:** `ReadLeaseTest`.
+- **Expected to fail,** for that cost: `ReadLeaseTest.leaderServesCommittedRecordsWithoutTheQuorumAndTwoFollowers`.

@@ -27,6 +27,7 @@ Expected to fail: `ReadLeaseTest.formerLeaderWithAFollowerServesNoDeletedRecordA
 - **Cause:** a restarted leader took itself for a successor. Like stock, the controller fences a stopping broker without leaderships with the record of a failure, so its followers seemed cut off.
 - **Fix:** a leader is a successor only if another broker may have led since its own last epoch. An epoch without a leader does not count, and after a restart the log's `MatchedEpoch` supplies that epoch.
 - **Test:** `ReadLeaseTest.restartedSoleLeaderCompletesADeletionUnlessAnotherBrokerMayHaveLed`.
+- **Expected to fail,** for a new leader whose followers have all failed: `ReadLeaseTest.newLeaderCompletesADeletionAfterAllItsFollowersHaveFailed`.
 - **Rejected by reading:** marking every clean stop with `inControlledShutdown`. The records would differ from stock's, and it would not help under stock controllers.
 
 ## A successor that restarts

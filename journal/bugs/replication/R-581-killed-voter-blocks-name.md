@@ -10,3 +10,4 @@
 **Open:** a killed stock broker still blocks the name until it starts or is unregistered. Stock also sends a FIN when a heartbeat times out, so behind a rejecting firewall a running one
 gives the same signals. The time since its last heartbeat cannot tell them apart, because the controller does not know that broker's timeout. Accepting the FIN would lose
 acknowledged records again, which is worse than the refusal. `BrokerExitDetectorTest.provesNoExitOfAStockBroker` and `NameReuseBarrierTest.refusesAfterAnUnprovenExitUntilTheBrokerReturns` assert it.
+Expected to fail: `NameReuseBarrierTest.reusesTheNameOfATopicWhoseOnlyBrokerWasKilledWithoutAProof`.

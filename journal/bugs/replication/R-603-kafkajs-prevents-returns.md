@@ -7,3 +7,4 @@
   Returns, periodic elections and full disks move all other topics. A heartbeat without a topic stands for all, which covers 0.4.0 and a broker with over 32 such topics.
 - **Cost:** Up to 512 bytes in an exempt broker's heartbeat. The topics of those clients still stay unbalanced, which is the rule. Suspicions and the balancer's plans spare the whole broker, as in 0.4.0.
 - **Test:** `PlannedOperationsTest.leadershipsReturnFromBrokersThatAreExemptForAnotherTopic`, `LeadershipLeaseTest.exemptsEachTopicForTenMinutes`
+- **Expected to fail,** for those clients' own topics: `PlannedOperationsTest.leadershipsOfATopicWithAKafkajsProducerReturnAfterARestart`.

@@ -4,7 +4,7 @@
 - **Symptom:** after one flipped bit, a leader served 160 of 201 keys, because a stock peer had lost a segment. After an unclean election it served 181, because the peer had compacted values for records that it then truncated. No release had this bug.
 - **Cause:** the fix of [D-300](D-300-repair-mixes-compactions.md) took every gap of the peer for a valid compaction.
 - **Fix:** a repair restores the lost bytes if the damaged file identifies them. Otherwise it removes only what a lost tombstone or marker can explain, and refuses a peer that lacks more ([the decision](../../decisions/storage/segment-repair.md)).
-- **Cost:** a repair that takes a peer's gaps leaves a stray of each replaced segment, and waits for that space. A log whose only peer is refused stays unreadable at the damage.
+- **Cost:** a repair that takes a peer's gaps leaves a stray of each replaced segment, and waits for that space. A log whose only peer is refused stays unreadable at the damage. Expected to fail: `CompactedRepairTest.repairsALostTombstoneFromAnIntactPeerWithUnreliableGaps`.
 - **Test:** `CompactedRepairTest`, from `keepsTheValuesOfASegmentThatThePeerHasLost` on. `savesAStrayBeforeItRemovesAValueThatTheOnlyPeerLacks` shows the open case.
 
 ## A peer that lacks only a few keys

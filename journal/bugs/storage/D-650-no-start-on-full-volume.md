@@ -7,4 +7,4 @@
 - **Cost:** a busy directory's ballast is as large as its largest replay, usually 128 to 256 MiB, and takes one system call for each 4 MiB of that. It counts as free space.
 - **Test:** `FullVolumeRecoveryTest.startsOnAFullVolumeIfItsWriteAheadLogExceedsTheBaseSizeOfItsBallast`. The case `datapath/no-start-on-full-volume` passes.
 - **Open:** a replay still needs space. It fails if the other program takes the freed ballast too, or if the blocks of new partitions' directories and files exceed the base size, which by calculation takes about 340 of them.
-  Closing that needs a store that serves from its write-ahead log without a checkpoint. Expected to fail, for inodes: see [D-652](D-652-no-free-inodes.md).
+  Closing that needs a store that serves from its write-ahead log without a checkpoint. Expected to fail: `FullVolumeTest.startsAfterAnotherProgramHasAlsoTakenItsFreedBallast`. For inodes, see [D-652](D-652-no-free-inodes.md).

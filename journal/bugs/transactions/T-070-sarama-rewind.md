@@ -36,4 +36,4 @@
   This also rules out refusing only on a connection that was open during an earlier leadership of the same broker, since C is such a connection.
   `DelayedRequestTest.clientsThatCommitOnceRewindAfterAMoveAndAfterAnotherClientsCommit` requires that rewind.
   Applying the commit makes a consumer repeat records, whereas dropping a rewind makes it skip them, so the commit is applied.
-- **Expected to fail:** `KnownCoordinatorBugsTest.discardsAHeldCommitWhoseFinIsLate`.
+- **Expected to fail:** `KnownCoordinatorBugsTest.discardsAHeldCommitWhoseFinIsLate`, `discardsASupersededCommitOnAConnectionThatStaysOpen` and `appliesARewindOfKafkaGoAfterAnotherClientsCommit`.

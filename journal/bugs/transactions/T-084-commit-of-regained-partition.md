@@ -19,4 +19,4 @@
   Or the member's own fetch or one refusal has cleared the mark, and the application still commits the former records, for example after it seeks to its aborted batch.
   Those requests equal a valid application's; the decision has the argument.
 - **Expected to fail:** `ConsumerGroupTest.refusesATransactionalCommitOfAnExpiredMemberThatRejoinsAtAnotherCoordinator` and
-  `refusesATransactionalCommitOfAPartitionThatWasRegainedAtAnotherCoordinator`.
+  `refusesATransactionalCommitOfAPartitionThatWasRegainedAtAnotherCoordinator`. For the cost, `acceptsTheFirstTransactionOfAnExpiredMemberThatSeeksOnAssignment`.

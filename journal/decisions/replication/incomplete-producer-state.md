@@ -36,6 +36,7 @@ Stock has no request that returns its cached batches. DescribeProducers needs `R
 - A source that is outside the ISR at the election is merged once it returns, and is not awaited ([D-140](../../bugs/storage/D-140-refusal-without-election.md)).
 - A broker sends one request at a time to each source, for leaders and followers in one queue. So when many copies are elected at once, their refusals last longer:
   [about 5 s for 400 partitions](../../checks/producers-and-elections-0.4.0.md) on an overloaded machine. Serving leaders first, or several partitions in a request, is untried.
+  Expected to fail: `ProducerStateTransferTest.copiesThatAreElectedTogetherGetTheirStatesInFewRoundTrips`.
 - A merge across compaction gaps, like the mark of those gaps, is durable only after the next checkpoint. The state of deleted batches goes through the write-ahead log.
 
 ## Results

@@ -281,6 +281,18 @@ class ConsumerGroupTest {
         .hasMessageContaining("but was: NONE");
   }
 
+  // Expected to fail: journal/bugs/transactions/T-084-commit-of-regained-partition.md
+  @Test
+  void acceptsTheFirstTransactionOfAnExpiredMemberThatSeeksOnAssignment() {
+    // A seek sends no request.
+    Member member = rejoinAfterExpiry();
+
+    ErrorCode error = member.commitInTransaction(TOPIC, 0);
+
+    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.NONE))
+        .hasMessageContaining("but was: STALE_MEMBER_EPOCH");
+  }
+
   @Test
   void refusesATransactionalCommitOfAPartitionThatWasReleasedAndRegained() {
     Member first = new Member("first").sendHeartbeat().fetchOffsets();

@@ -45,6 +45,36 @@ class KnownCoordinatorBugsTest {
         .hasMessageContaining("but was: 3L");
   }
 
+  // journal/bugs/transactions/T-070-sarama-rewind.md
+  @Test
+  void discardsASupersededCommitOnAConnectionThatStaysOpen() {
+    RequestOrder.Origin timedOut = openConnection(() -> true);
+    var retry = commitOffset(openConnection(() -> true), 9);
+    harness.advance(60_000);
+    assertThat(retry).isCompletedWithValue(List.of(ErrorCode.NONE));
+
+    var delayed = commitOffset(timedOut, 3);
+    harness.advance(60_000);
+    assertThat(delayed).isDone();
+    long offset = harness.fetchOffset().resultNow();
+
+    assertThatThrownBy(() -> assertThat(offset).isEqualTo(9)).hasMessageContaining("but was: 3L");
+  }
+
+  // journal/bugs/transactions/T-070-sarama-rewind.md
+  @Test
+  void appliesARewindOfKafkaGoAfterAnotherClientsCommit() {
+    RequestOrder.Origin pooled = openConnection(() -> true, /* isRetried= */ true);
+    assertThat(commitOffset(openConnection(() -> true), 9)).isCompleted();
+
+    var rewind = commitOffset(pooled, 3);
+    harness.advance(60_000);
+    assertThat(rewind).isDone();
+    long offset = harness.fetchOffset().resultNow();
+
+    assertThatThrownBy(() -> assertThat(offset).isEqualTo(3)).hasMessageContaining("but was: 9L");
+  }
+
   // journal/decisions/coordinators/delayed-requests.md
   @Test
   void answersAHeldCommitWithinARequestTimeoutOfOneSecond() {
@@ -136,17 +166,17 @@ class KnownCoordinatorBugsTest {
 
   /** Accepts a connection of a client that sends no ApiVersions and retries no refusal. */
   private RequestOrder.Origin openConnection(BooleanSupplier isOpen) {
+    return openConnection(isOpen, /* isRetried= */ false);
+  }
+
+  /** With {@code isRetried}, the broker assumes that the client repeats a refused request. */
+  private RequestOrder.Origin openConnection(BooleanSupplier isOpen, boolean isRetried) {
     harness.advance(10);
     var connection =
         new SenderConnection(
             harness.getNowMs(), SenderConnection.NO_CORRELATION_ID, isOpen, () -> {});
     return new RequestOrder.Origin(
-        "consumer",
-        connection,
-        ApiKey.OFFSET_COMMIT,
-        1,
-        /* isRetried= */ false,
-        /* mayPrecedeAccept= */ true);
+        "consumer", connection, ApiKey.OFFSET_COMMIT, 1, isRetried, /* mayPrecedeAccept= */ true);
   }
 
   private CompletableFuture<List<ErrorCode>> commitOffset(RequestOrder.Origin origin, long offset) {

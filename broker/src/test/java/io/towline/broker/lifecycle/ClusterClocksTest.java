@@ -74,6 +74,22 @@ class ClusterClocksTest {
     assertThat(clocks.getEarliestTimeMs()).isEqualTo(TRUE_TIME_MS + link.getNowMs());
   }
 
+  // Expected to fail: "Nothing expires by age after a start" in docs/known-issues.md
+  @Test
+  void expiresRecordsByACorrectClockWhileItsOnlyPeerIsDown() {
+    registerPeer(IncarnationIds.generateWithLeases(random));
+    ClusterClocks clocks = startClocks(1, "a", TRUE_TIME_MS);
+    while (link.getNowMs() < TimeUnit.HOURS.toMillis(1)) {
+      link.takeRequests(1_000)
+          .forEach(request -> request.response().completeExceptionally(new IOException()));
+    }
+
+    long timeMs = clocks.getEarliestTimeMs();
+
+    assertThatThrownBy(() -> assertThat(timeMs).isGreaterThanOrEqualTo(TRUE_TIME_MS))
+        .isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void waitsForNoPeerIfTheControllerIsOnAnotherHost() {
     registerPeer(IncarnationIds.generateWithLeases(random));

@@ -1,6 +1,7 @@
 package io.towline.controller.topic;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.controller.ControllerFixture;
 import io.towline.metadata.TopicNames;
@@ -158,6 +159,21 @@ class NameReuseBarrierTest {
 
     assertThat(recreateTopic(2, 3, 4)).isEqualTo(ErrorCode.REQUEST_TIMED_OUT);
     assertThat(recreateTopic(1, 2, 3, 4)).isEqualTo(ErrorCode.NONE);
+  }
+
+  // Expected to fail: journal/bugs/replication/R-581-killed-voter-blocks-name.md
+  @Test
+  void reusesTheNameOfATopicWhoseOnlyBrokerWasKilledWithoutAProof() {
+    controller.createTopic(NAME, 1);
+    controller.core.handleImminentExit(1, controller.getBroker(1).epoch(), false);
+    controller.killBrokers(1);
+    deleteTopic();
+    controller.runFor(60_000, 2, 3, 4);
+
+    ErrorCode error = recreateTopic(2, 3, 4);
+
+    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.NONE))
+        .hasMessageContaining("but was: REQUEST_TIMED_OUT");
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.towline.simulator.cluster;
 import static io.towline.simulator.cluster.ClusterProgress.waitUntil;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.controller.partition.PartitionSettings;
 import io.towline.metadata.Partition;
@@ -112,6 +113,25 @@ class PlannedOperationsTest {
       runFor(3_000L * ELECTION_INTERVAL_SECONDS);
 
       assertThat(isSettled()).isTrue();
+    }
+  }
+
+  // Expected to fail: journal/bugs/replication/R-603-kafkajs-prevents-returns.md
+  @Test
+  void leadershipsOfATopicWithAKafkajsProducerReturnAfterARestart() {
+    try (var failures = new UncaughtFailures()) {
+      startCluster(0, failures);
+      cluster.getBrokerNodes().forEach(node -> sendKafkajsRequest(cluster, node));
+      runFor(1_000);
+      List<Integer> expectedIds = listLeaderIds();
+
+      restartLeader();
+      runFor(3_000L * ELECTION_INTERVAL_SECONDS);
+
+      assertThat(cluster.getPartition(getTracker()).isInIsr(expectedIds.getFirst())).isTrue();
+      List<Integer> leaderIds = listLeaderIds();
+      assertThatThrownBy(() -> assertThat(leaderIds).isEqualTo(expectedIds))
+          .isInstanceOf(AssertionError.class);
     }
   }
 

@@ -303,6 +303,30 @@ class CompactedRepairTest {
     assertThat(readTable(1)).isEqualTo(expectedTable);
   }
 
+  // Expected to fail: journal/bugs/storage/D-560-repair-imports-lost-records.md
+  @Test
+  void repairsALostTombstoneFromAnIntactPeerWithUnreliableGaps() throws IOException {
+    writeCompactedTable();
+    long tombstoneOffset =
+        cluster.writeAndCommit(
+            new RecordBatchBuilder()
+                .append(Batches.TIMESTAMP, UTF_8.encode("key1"), null)
+                .build(0, -1));
+    expectedTable.remove("key1");
+    writeValue("key2", "later");
+    compactLog(2);
+    compactLog(2);
+    assertThat(readTable(2)).isEqualTo(expectedTable);
+    damageBatch(1, tombstoneOffset, /* isIdentifiable= */ false);
+
+    attemptRepair(1, createCopy(2));
+    boolean isRepaired = isReadable(1);
+    attemptRepair(1, new ReliableCopy(createCopy(2)));
+    assertThat(readTable(1)).isEqualTo(expectedTable);
+
+    assertThatThrownBy(() -> assertThat(isRepaired).isTrue()).isInstanceOf(AssertionError.class);
+  }
+
   /** The peer has copied its log from a stock leader that had lost a segment. */
   @Test
   void savesAStrayBeforeItRemovesAValueThatTheOnlyPeerLacks() throws IOException {

@@ -1,6 +1,7 @@
 package io.towline.simulator.dataplane;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.data.DescribeProducersResponse.Producer;
@@ -144,6 +145,53 @@ class ProducerStateTransferTest {
 
     assertThat(cluster.awaitError(third.produce(-1, createBatch(0))))
         .isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);
+  }
+
+  /**
+   * Expected to fail: journal/decisions/replication/incomplete-producer-state.md. Each request for
+   * a state has one partition, so a copy refuses writes for one round trip per earlier copy.
+   */
+  @Test
+  void copiesThatAreElectedTogetherGetTheirStatesInFewRoundTrips() throws IOException {
+    int partitionCount = 20;
+    var copies = ScriptedCluster.createWithTopic(partitionCount);
+    ScriptedBroker source = copies.getBroker(2);
+    ScriptedBroker target = copies.getBroker(3);
+    target.isIsolated = true;
+    electAllLeaders(copies, partitionCount, 1, 1, 2);
+    for (int index = 0; index < partitionCount; index++) {
+      var result = copies.getBroker(1).produce(index, -1, createBatch(0));
+      assertThat(copies.awaitError(result)).isEqualTo(ErrorCode.NONE);
+      copies.getBroker(1).getReplica(index).deleteRecords(1);
+    }
+    copies.runFor(2 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    copies.registerAsStock(1);
+    source.isIsolated = true;
+    target.setStockDescription();
+    target.isIsolated = false;
+    copies.runFor(2 * ScriptedCluster.MAX_LAG_MS);
+    electAllLeaders(copies, partitionCount, 3, 1, 2, 3);
+    assertThat(copies.awaitError(target.produce(partitionCount - 1, 1, createBatch(1))))
+        .isEqualTo(ErrorCode.NOT_ENOUGH_REPLICAS);
+
+    int previousCount = source.followerFetchCount;
+    source.isIsolated = false;
+    copies.runFor(3 * ScriptedCluster.FETCH_TIMEOUT_MS);
+    assertThat(copies.awaitError(target.produce(partitionCount - 1, 1, createBatch(1))))
+        .isEqualTo(ErrorCode.NONE);
+    int requestCount = source.followerFetchCount - previousCount;
+
+    assertThatThrownBy(() -> assertThat(requestCount).isLessThan(partitionCount))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private static void electAllLeaders(
+      ScriptedCluster cluster, int partitionCount, int leaderId, int... isr) {
+    for (int index = 0; index < partitionCount; index++) {
+      cluster.applyRecord(
+          cluster.buildChange().setPartitionId(index).setLeader(leaderId).setIsr(isr).build());
+    }
+    cluster.runFor(ScriptedCluster.EXCHANGE_MS);
   }
 
   /** The restart shows that the log has stored the incompleteness of its state. */

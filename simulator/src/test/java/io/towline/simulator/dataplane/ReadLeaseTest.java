@@ -223,6 +223,38 @@ class ReadLeaseTest {
     assertThatThrownBy(() -> assertThat(errorCode).isNotZero()).isInstanceOf(AssertionError.class);
   }
 
+  /** Expected to fail: journal/bugs/replication/R-202-deposed-leader-serves-deleted-records.md. */
+  @Test
+  void leaderServesCommittedRecordsWithoutTheQuorumAndTwoFollowers() {
+    cluster.getBroker(2).isIsolated = true;
+    cluster.getBroker(3).isIsolated = true;
+    cluster.controller.isUnreachable = true;
+    formerLeader.getPlane().getReplicas().getBroker().getLease().invalidate();
+    cluster.runFor(TIMEOUT_MS / 2);
+
+    ErrorCode error = ErrorCode.forCode(fetchFromFormerLeader().errorCode());
+
+    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.NONE))
+        .hasMessageContaining("but was: NOT_LEADER_OR_FOLLOWER");
+  }
+
+  /** Expected to fail: journal/bugs/replication/R-580-one-failure-stops-reads.md. */
+  @Test
+  void newLeaderCompletesADeletionAfterAllItsFollowersHaveFailed() throws IOException {
+    cluster.setTopicConfig("min.insync.replicas", "1");
+    for (int brokerId : new int[] {1, 3}) {
+      cluster.getBroker(brokerId).losePower();
+      fenceBroker(brokerId);
+    }
+    cluster.electLeader(2, 2);
+    cluster.runFor(TIMEOUT_MS / 2);
+
+    ErrorCode error = runUntilDone(deleteFirstRecord());
+
+    assertThatThrownBy(() -> assertThat(error).isEqualTo(ErrorCode.NONE))
+        .hasMessageContaining("but was: REQUEST_TIMED_OUT");
+  }
+
   private PartitionChangeRecordBuilder assignReplicas(
       PartitionChangeRecordBuilder change, int... brokerIds) {
     return change

@@ -93,6 +93,20 @@ class FullVolumeTest {
     assertThatThrownBy(this::openStore).hasMessageContaining("No space left");
   }
 
+  // Expected to fail: journal/bugs/storage/D-650-no-start-on-full-volume.md
+  @Test
+  void startsAfterAnotherProgramHasAlsoTakenItsFreedBallast() throws IOException {
+    appendToNewLog(0, 50_000);
+    fillVolume();
+    memory.killProcess();
+    StartUpSpace.reclaimIfFull(memory, DIRECTORY);
+    try (var file = memory.openForWrite(Path.of("/foreign-2"))) {
+      file.write(ByteBuffer.allocate((int) memory.getUsableBytes(DIRECTORY)), 0);
+    }
+
+    assertThatThrownBy(this::openStore).hasMessageContaining("No space left");
+  }
+
   private void takeAllInodes(boolean measuresSpace) throws IOException {
     for (int index = 0; memory.getInodeCounts(DIRECTORY).freeCount() > 0; index++) {
       memory.createDirectory(Path.of("/foreign-" + index));

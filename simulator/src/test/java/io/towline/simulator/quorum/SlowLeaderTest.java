@@ -1,6 +1,7 @@
 package io.towline.simulator.quorum;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.quorum.EndQuorumEpochRequest;
@@ -127,6 +128,24 @@ class SlowLeaderTest {
                   ? Math.max(0, stallMs - quorum.getNowMs() % 500) * 1000
                   : 0);
         });
+  }
+
+  /**
+   * Expected to fail: journal/bugs/quorum/Q-800-load-causes-slow-link-handover.md. Four times a
+   * second, a burst fills the queue of the leader's link, which then drains in 200 ms.
+   */
+  @Test
+  void leaderWhoseLinkIsCongestedInBurstsHandsOver() {
+    ScriptedQuorum quorum = startQuorum(3, 0);
+    int congestedId = quorum.getLeader().getId();
+    quorum.network.setExtraDelayUs(message ->
+        message.sourceId() == congestedId ? Math.max(0, 200 - quorum.getNowMs() % 250) * 1000 : 0);
+    quorum.runFor(20_000);
+
+    int leaderId = quorum.getLeader().getId();
+
+    assertThatThrownBy(() -> assertThat(leaderId).isNotEqualTo(congestedId))
+        .isInstanceOf(AssertionError.class);
   }
 
   /** Each connection of the leader waits for a processor independently of the others. */
