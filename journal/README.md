@@ -228,6 +228,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Independent tests of release 0.4.0: limits, core, tools and clients](checks/release-0.4.0-retest.md)
 - [Independent test of the relay tree, idle polls and zone failures](checks/relays-0.4.0.md)
 - [Stored formats and input checks of release 0.4.0](checks/release-0.4.0.md)
+- [Stored formats of release 0.5.0](checks/release-0.5.0.md)
 - [Independent test of share groups and streams groups](checks/share-and-streams-0.4.0.md)
 - [Independent test of the fixes of groups, listings and access control](checks/share-isolation-and-access-fixes.md)
 - [Independent test of the fixes of memory and of share groups' state](checks/share-state-and-memory-fixes.md)

@@ -6,9 +6,9 @@ The last column names the archive in [fixtures/releases](../../fixtures/releases
 
 | Format | Commit | Archive |
 |---|---|---|
-| Producer state row -9, the missing batches | f33181ba | None: it needs a copy from stock |
+| Producer state row -9, the missing batches | f33181ba | `formats/0.4.0-missing-batches.zip` |
 | Producer state row -10, the checksums of deleted batches | ab513b35 | `0.4.0.zip` |
-| Producer state row -11, the positions of evicted producers | ab513b35 | None: it needs an eviction |
+| Producer state row -11, the positions of evicted producers | ab513b35 | `formats/0.4.0-evicted-producers.zip` |
 | Row -4, and so row -8, without trailing zeros | ff42c418 | `0.4.0.zip` |
 | `towline-trusted-end` | c2c508c9. 75ae68a6 had added it, and 88a58944 removed it | `features/0.4.0.zip` |
 | `towline-remote-prefix`, its write-ahead log entry, `__remote_log_metadata`, and the stores' object names | 7df4d863 | `features/0.4.0.zip` |
@@ -16,12 +16,12 @@ The last column names the archive in [fixtures/releases](../../fixtures/releases
 | Index checksums in a remote segment's custom metadata | 2494ad43 | `features/0.4.0.zip` |
 | Share groups in `__consumer_offsets`, and `__share_group_state`, in stock's formats | a6201a32 | `features/0.4.0.zip` |
 | Streams groups in `__consumer_offsets`, in stock's formats | e218d8b2 | `features/0.4.0.zip` |
-| 2^30 added to the assignment epoch of a regained partition | 93766e01 | None |
+| 2^30 added to the assignment epoch of a regained partition | 93766e01 | `formats/0.4.0-regained-partition.zip` |
 | The balancer's keys `towline.balance.*`, `.drain.*`, `.factor.*`, `.absent.*`, `.manual.*` and `.move.*` | e8d03f14 | `features/0.4.0.zip` has the switch and a manual assignment |
 | `towline.deleted.*`, the names that cannot be reused yet | 3cdc1b78 | `0.4.0.zip` |
-| `towline.exited.*` | 546fd757 | None |
+| `towline.exited.*` | 546fd757 | `formats/0.4.0-broker-exit.zip` |
 | The registered features `towline.peer.version` and `towline.relay` | b2953422, c2e28936 | Both |
-| Repetitions of the first id in a leaderless partition's `lastKnownElr` | 5a053851 | None |
+| Repetitions of the first id in a leaderless partition's `lastKnownElr` | 5a053851 | `formats/0.4.0-blocked-epochs.zip` |
 
 Three new files hold no state: `towline-ballast` (320dc990), the temporary `towline-compaction-keys` (2a61f538), and the operator's `towline-accept-gaps` (8093ae18).
 

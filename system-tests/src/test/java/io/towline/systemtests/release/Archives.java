@@ -68,9 +68,9 @@ final class Archives {
     }
   }
 
-  /** The ballast has 4 MiB of random bytes without a meaning, and a start recreates it. */
+  /** The ballast files have no meaning, and a start recreates them. */
   private static boolean isArchived(Path path) {
-    return Files.isRegularFile(path) && !path.endsWith("towline-ballast");
+    return Files.isRegularFile(path) && !path.toFile().getName().startsWith("towline-ballast");
   }
 
   static Path getWitnessDirectory(Node node) {

@@ -43,15 +43,18 @@ final class ReleasedFeatures {
   private ReleasedFeatures() {}
 
   static ClusterBuilder describeCluster(Path directory) throws IOException {
-    ClusterBuilder builder =
-        ReleasedData.describeCluster(directory)
-            .setProperty("share.coordinator.state.topic.num.partitions", "1")
-            .setProperty("share.coordinator.state.topic.replication.factor", "1")
-            .setProperty("share.coordinator.state.topic.min.isr", "1")
-            .setProperty("group.share.min.heartbeat.interval.ms", "200")
-            .setProperty("group.share.heartbeat.interval.ms", "200");
+    ClusterBuilder builder = describeShareCluster(directory);
     TieredClusters.useDirectoryStore(builder, directory, 1);
     return builder;
+  }
+
+  static ClusterBuilder describeShareCluster(Path directory) {
+    return ReleasedData.describeCluster(directory)
+        .setProperty("share.coordinator.state.topic.num.partitions", "1")
+        .setProperty("share.coordinator.state.topic.replication.factor", "1")
+        .setProperty("share.coordinator.state.topic.min.isr", "1")
+        .setProperty("group.share.min.heartbeat.interval.ms", "200")
+        .setProperty("group.share.heartbeat.interval.ms", "200");
   }
 
   static String getTieredValue(int transaction, int index) {

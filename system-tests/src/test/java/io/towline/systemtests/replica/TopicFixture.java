@@ -22,7 +22,7 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /** A topic of one partition, and the values that it has acknowledged. */
-final class TopicFixture {
+public final class TopicFixture {
   private final Cluster cluster;
   private final TopicPartition partition;
   private final List<String> acknowledgedValues = new ArrayList<>();
@@ -34,13 +34,13 @@ final class TopicFixture {
   }
 
   /** Creates a topic on every broker, which the first one leads. */
-  static TopicFixture create(Cluster cluster, String name) throws Exception {
+  public static TopicFixture create(Cluster cluster, String name) throws Exception {
     List<Integer> brokerIds = cluster.getBrokers().stream().map(Node::getId).toList();
     return new TopicFixture(cluster, new NewTopic(name, Map.of(0, brokerIds)));
   }
 
   /** Sends with {@code acks=all} from a new idempotent producer. */
-  void sendRecords(int recordCount) throws Exception {
+  public void sendRecords(int recordCount) throws Exception {
     try (var producer =
         new KafkaProducer<>(buildProperties(), new StringSerializer(), new StringSerializer())) {
       for (int index = 0; index < recordCount; index++) {
@@ -78,7 +78,7 @@ final class TopicFixture {
     return AdminOperations.describePartitions(cluster.getAdmin(), partition.topic()).getFirst();
   }
 
-  void waitForIsrSize(int expectedSize) {
+  public void waitForIsrSize(int expectedSize) {
     cluster.waitUntil(
         "a leader and %d in-sync replicas of %s".formatted(expectedSize, partition),
         () -> {
