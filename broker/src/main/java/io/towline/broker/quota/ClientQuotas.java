@@ -9,6 +9,7 @@ import io.towline.metadata.MetadataImage;
 import io.towline.metadata.QuotaEntity;
 import io.towline.network.ApiRegistry;
 import io.towline.network.Caller;
+import io.towline.network.Connection;
 import io.towline.network.Exchange;
 import io.towline.network.Server;
 import io.towline.node.plugin.QuotaCallback;
@@ -133,7 +134,9 @@ public final class ClientQuotas implements ApiRegistry {
     if (throttleMs > 0) {
       exchange.connection().throttle(throttleMs);
     }
-    QuotaFetcher fetcher = exchange.connection().getOrCreateAttribute(FETCHER, QuotaFetcher::new);
+    Connection connection = exchange.connection();
+    QuotaFetcher fetcher =
+        connection.getOrCreateAttribute(FETCHER, () -> createFetcher(connection));
     handler.accept(
         fetchLimit == null
             ? new ThrottledExchange<>(exchange, exchange.memory(), throttleMs, _ -> 0)
@@ -147,6 +150,12 @@ public final class ClientQuotas implements ApiRegistry {
                     tracker.chargeFetch(fetchLimit, fetcher, sizeBytes, System.nanoTime())));
     long endNanos = System.nanoTime();
     tracker.charge(limits.time(), (double) (endNanos - startNanos) / NANOS_PER_TIME_UNIT, endNanos);
+  }
+
+  private static QuotaFetcher createFetcher(Connection connection) {
+    var fetcher = new QuotaFetcher();
+    connection.addCloseListener(() -> fetcher.isClosed = true);
+    return fetcher;
   }
 
   /** Such a request has no user yet, so anybody could overdraw the account that it would use. */

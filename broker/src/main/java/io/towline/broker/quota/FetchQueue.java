@@ -13,7 +13,7 @@ final class FetchQueue {
    */
   volatile double shareSeconds = 1;
 
-  /** A closed connection does not leave the queue, so each entry has a deadline. */
+  /** A consumer can stop fetching and keep its connection, so each entry has a deadline. */
   private final Map<QuotaFetcher, Long> deadlinesNanos = new LinkedHashMap<>();
 
   /**
@@ -27,7 +27,7 @@ final class FetchQueue {
       if (entry.getKey().equals(fetcher)) {
         break;
       }
-      if (nowNanos - entry.getValue() > 0) {
+      if (entry.getKey().isClosed || nowNanos - entry.getValue() > 0) {
         entries.remove();
       } else {
         count++;

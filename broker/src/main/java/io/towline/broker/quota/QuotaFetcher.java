@@ -7,4 +7,7 @@ final class QuotaFetcher {
 
   /** The latest allowance of the current Fetch, or -1 while it has none. */
   volatile int allowanceBytes = -1;
+
+  /** Whether the connection has closed. */
+  volatile boolean isClosed;
 }

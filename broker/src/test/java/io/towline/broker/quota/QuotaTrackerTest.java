@@ -134,6 +134,24 @@ final class QuotaTrackerTest {
         .isEqualTo(isAllowanceExpected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 10000", "false, 0"})
+  void onlyOpenConnectionsPrecedeANewConsumer(boolean isClosed, int expectedBytes) {
+    setQuota(List.of(createClient(null)), 1000);
+    QuotaTracker.Limit limit = findLimit("alice", "app");
+    tracker.charge(limit, 40_000, 0);
+    for (QuotaFetcher fetcher : Stream.generate(QuotaFetcher::new).limit(30).toList()) {
+      for (int attempt = 0; attempt < 2; attempt++) {
+        tracker.chargeFetch(limit, fetcher, tracker.getAllowance(limit, fetcher, 0), 0);
+      }
+      fetcher.isClosed = isClosed;
+    }
+
+    // The debt has ended by then, but the queue's deadlines have not.
+    assertThat(tracker.getAllowance(limit, new QuotaFetcher(), MILLISECONDS.toNanos(31_000)))
+        .isEqualTo(expectedBytes);
+  }
+
   @Test
   void servesOthersAfterTheWaitingConsumersHaveDisconnected() {
     setQuota(List.of(createClient(null)), 1000);
