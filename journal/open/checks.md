@@ -37,8 +37,7 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 
 ## Known issues without an expected-to-fail test
 
-Towline's code decides one entry of docs/known-issues.md that has none, because it needs a stock process: a former streams group has no visible offsets on 4.0 ([T-1100](../bugs/transactions/T-1100-second-swap-revives-groups.md)).
-The next section has those at the limits.
+The next section has the entries of docs/known-issues.md that have none. All are at the limits.
 
 One check [was lost when tests changed](../checks/remaining-fixes-and-removed-tests.md#changed-tests): a bound on the attempts of a listing without duplicates after a restart.
 

@@ -32,4 +32,4 @@ Three swaps from 3.9.1 also showed a transactional offset that was deleted direc
 - **Records that are already in the log.** 4.4.0 fails at a consumer group that 4.0 has written over a streams group, and at the records of a group that 0.4.0 revived. No later record helps, only compaction.
   `ReusedGroupIdTest.predictsThatOnlyAStockReleaseWithStreamsGroupsFailsAtTheirSuccessor` shows the first.
 - **Hidden offsets on 4.0.** A change to the streams protocol deletes the classic group, as on stock. 4.0 skips the streams group, and returns no offsets without a group. A commit or a join creates one, with all offsets.
-  Writing the offsets again at that change would cancel those of open transactions. This needs a stock process, and has no test.
+  Writing the offsets again at that change would cancel those of open transactions. Expected to fail: `KnownStreamsRollbackBugsTest.kafka40ListsTheOffsetsOfAFormerStreamsGroup`.
