@@ -239,6 +239,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Independent test of the corrections to the first fixes](checks/second-fixes.md)
 - [Independent test of the fixes of repairs, deletions and start-up](checks/repair-and-deletion-fixes.md)
 - [Independent test of the limits, and a soak of one hour](checks/limits-and-soak.md)
+- [Independent test of the limits before release 0.5.0](checks/limits-0.5.0.md)
 - [Independent test of the speed changes under faults](checks/speed-changes.md)
 - [Promise check after the scale changes](checks/promise-check-after-scale-changes.md)
 - [Independent test of operations, older clients and connectors](checks/operations-and-connectors.md)
