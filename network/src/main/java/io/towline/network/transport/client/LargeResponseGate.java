@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * journal/decisions/replication/large-batches.md.
  */
 final class LargeResponseGate {
-  /** Above a follower's default response size, so that only a large batch waits. */
-  static final int MAX_UNCOUNTED_BYTES = 12 << 20;
+  /** Above a default batch and a response of the metadata log, so that neither waits. */
+  static final int MAX_UNCOUNTED_BYTES = 2 << 20;
 
   private static final int RETRY_INTERVAL_MS = 10;
 

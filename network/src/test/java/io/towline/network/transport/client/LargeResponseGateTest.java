@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.towline.config.resource.MemoryPool;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LargeResponseGateTest {
@@ -36,6 +38,16 @@ class LargeResponseGateTest {
     assertThat(secondChannel.config().isAutoRead()).isTrue();
     second.releaseFrame();
     assertThat(pool.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void admitsOnlyAsManyCatchUpResponsesAsThePoolHolds() {
+    List<EmbeddedChannel> channels = Stream.generate(EmbeddedChannel::new).limit(36).toList();
+
+    channels.forEach(
+        channel -> new LargeResponseGate(pool, channel, () -> {}).admitFrame(10 * MIB));
+
+    assertThat(channels).filteredOn(channel -> channel.config().isAutoRead()).hasSize(6);
   }
 
   @Test
