@@ -7,5 +7,5 @@
   - One full directory blocked a broker's start, with its healthy directories.
 - **Cause:** `RetryingDisk` blocked below callers that held locks. A deletion needs the commit that waited for its space, and no heartbeat reported the wait.
 - **Fix:** `RetryingDisk` is removed, so a write without space fails its directory, as in 0.4.0. See [full volumes](../../decisions/storage/full-volumes.md).
-- **Cost:** [D-152](D-152-foreign-writer-fills-volume.md) is open again, and the third symptom is an exit, [D-1122](D-1122-failure-during-registration.md).
+- **Cost:** [D-152](D-152-foreign-writer-fills-volume.md) is open again, and the third symptom became an exit, [D-1122](D-1122-failure-during-registration.md).
 - **Tests:** `FailedWriteTest.brokerExitsIfItsMetadataLogLacksSpace` and `FullVolumeTest.keepsItsBallastForTheStartAfterAWriteHasFailed`.

@@ -35,6 +35,7 @@ import io.towline.storage.store.LogStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,6 +61,7 @@ public final class DataPlane {
   private final ReplicaRoles roles;
   private final Peers peers;
   private final Runnable directoryFailureListener;
+  private final CompletableFuture<Void> firstImageApplied = new CompletableFuture<>();
 
   /** The wall clock minus the monotonic one, at its lowest, so that a step expires no producer. */
   private long minClockOffsetMs;
@@ -124,19 +126,33 @@ public final class DataPlane {
             fetchHandler::expectFollower);
   }
 
-  /** Durably records this run's broker epoch. Metadata applies from that registration onward. */
+  /**
+   * Durably records this run's broker epoch. Metadata applies from that registration onward. A
+   * directory that cannot record it goes offline.
+   *
+   * @throws IOException if no directory stays online
+   */
   public void start(long brokerEpoch) throws IOException {
     // The first directory's write below switches all of them to brokerEpoch.
     for (DataDirectory directory : directories.getOnline().stream().skip(1).toList()) {
-      requireNonNull(directory.store()).prepareBrokerEpoch(brokerEpoch);
+      try {
+        requireNonNull(directory.store()).prepareBrokerEpoch(brokerEpoch);
+      } catch (IOException e) {
+        handleStartFailure(directory, e);
+      }
+    }
+    for (DataDirectory directory : directories.getOnline()) {
+      try {
+        requireNonNull(directory.store()).saveBrokerEpoch(brokerEpoch);
+      } catch (IOException e) {
+        handleStartFailure(directory, e);
+      }
     }
     for (DataDirectory directory : directories.getOnline()) {
       LogStore store = requireNonNull(directory.store());
-      store.saveBrokerEpoch(brokerEpoch);
       store.setCopyFinder(log -> PeerCopy.findCopies(broker, peers, log));
       store.setCleanupGuard(new ReplicaCleanupGuard(replicas));
-      store.setFailureHandler(
-          cause -> broker.getScheduler().execute(() -> failDirectory(directory, cause)));
+      store.setFailureHandler(cause -> scheduleDirectoryFailure(directory, cause));
     }
     broker.setEpoch(brokerEpoch);
     Scheduler scheduler = broker.getScheduler();
@@ -165,6 +181,9 @@ public final class DataPlane {
   /** Brings the replicas in line with {@code image}. Earlier images may be skipped. */
   public void applyMetadata(MetadataImage image) {
     roles.applyMetadata(image);
+    if (!broker.getImage().equals(MetadataImage.EMPTY)) {
+      firstImageApplied.complete(null);
+    }
   }
 
   /** Registers {@code listener}, before the first metadata is applied. */
@@ -264,6 +283,21 @@ public final class DataPlane {
           ReplicaSettings.RACK_AWARE_SELECTOR);
     }
     return new FollowerReads(isEnabled);
+  }
+
+  private void handleStartFailure(DataDirectory directory, IOException cause) throws IOException {
+    directories.markOffline(directory);
+    if (directories.getOnline().isEmpty()) {
+      throw cause;
+    }
+    scheduleDirectoryFailure(directory, cause);
+  }
+
+  /** Only the metadata shows which replicas to report, and whether the broker may continue. */
+  private void scheduleDirectoryFailure(DataDirectory directory, IOException cause) {
+    var _ =
+        firstImageApplied.thenRun(
+            () -> broker.getScheduler().execute(() -> failDirectory(directory, cause)));
   }
 
   private void failDirectory(DataDirectory directory, IOException cause) {

@@ -63,19 +63,4 @@ class KnownFullDiskBugsTest {
 
     assertThatThrownBy(() -> assertThat(failure).isNull()).isInstanceOf(AssertionError.class);
   }
-
-  // journal/bugs/storage/D-1122-failure-during-registration.md
-  @Test
-  void brokerStartsIfOneOfItsDirectoriesFailsDuringItsRegistration() throws IOException {
-    var twoDirectoryCluster = new ScriptedCluster(2);
-    ScriptedBroker broker = twoDirectoryCluster.getBroker(1);
-    broker.shutDown();
-    broker.registrationAction = broker.disk::failNextSync;
-    IOException failure = catchIOException(() -> twoDirectoryCluster.start(1));
-    if (failure != null) {
-      assertThat(failure).hasMessageContaining("Input/output error");
-    }
-
-    assertThatThrownBy(() -> assertThat(failure).isNull()).isInstanceOf(AssertionError.class);
-  }
 }

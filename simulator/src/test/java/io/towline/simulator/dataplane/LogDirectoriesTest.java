@@ -6,18 +6,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.broker.directory.DataDirectory;
 import io.towline.metadata.ConfigResource;
+import io.towline.metadata.DirectoryIds;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.data.DescribeLogDirsRequest;
 import io.towline.protocol.message.data.DescribeLogDirsResponse;
 import io.towline.protocol.message.fetch.FetchRequest;
 import io.towline.protocol.message.fetch.FetchResponse;
 import io.towline.protocol.metadata.ConfigRecord;
+import io.towline.protocol.metadata.PartitionChangeRecordBuilder;
+import io.towline.protocol.metadata.RegisterBrokerRecordBuilder;
 import io.towline.protocol.metadata.RemoveTopicRecord;
+import io.towline.storage.store.LogStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,6 +51,58 @@ class LogDirectoriesTest {
     assertThat(first.getPlane().getStatus().offlineDirectoryCount()).isEqualTo(1);
     assertThatThrownBy(() -> cluster.runFor(31_000))
         .hasMessageContaining("has not recorded the failure");
+  }
+
+  /** The second directory is the first to record the broker epoch. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void startsWithoutADirectoryThatFailsDuringTheRegistration(boolean isDirectoryUnreported)
+      throws IOException {
+    cluster.writeAndCommit("a");
+    cluster.awaitError(first.produce(1, -1, Batches.createBatch("b")));
+    first.shutDown();
+    if (isDirectoryUnreported) {
+      cluster.applyRecord(
+          new PartitionChangeRecordBuilder()
+              .setTopicId(cluster.getTopicId())
+              .setPartitionId(1)
+              .setDirectories(Collections.nCopies(3, DirectoryIds.UNASSIGNED))
+              .build());
+    }
+    first.registrationAction = first.disk::failNextSync;
+    cluster.start(1);
+    first.registrationAction = () -> {};
+    cluster.runFor(ScriptedCluster.MAX_LAG_MS);
+
+    assertThat(first.getDirectories().getOnline())
+        .extracting(DataDirectory::id)
+        .containsExactly(first.getDirectoryId(0));
+    assertThat(first.readLog()).containsExactly("a");
+    assertThat(cluster.writeAndCommit("c")).isOne();
+    assertThat(cluster.awaitError(first.produce(1, -1, Batches.createBatch("d"))))
+        .isIn(ErrorCode.KAFKA_STORAGE_ERROR, ErrorCode.NOT_LEADER_OR_FOLLOWER);
+    assertThat(first.getPlane().getReplicas().getBroker().getImage().getPartition(cluster.getTopicId(), 1).getDirectory(1))
+        .isEqualTo(first.getDirectoryId(1));
+
+    first.shutDown();
+    cluster.start(1);
+    assertThat(first.getDirectories().getPreviousBrokerEpoch()).isEqualTo(-1);
+    assertThat(first.getReplica(1).getLog().getEndOffset()).isOne();
+  }
+
+  @Test
+  void staysUpIfADirectoryFailsBeforeTheFirstMetadata() throws IOException {
+    first.shutDown();
+    first.start(/* brokerEpoch= */ 10);
+    first.disk.failNextSync();
+    LogStore store = requireNonNull(first.getDirectories().getAll().getLast().store());
+    assertThatThrownBy(store::checkpoint).isInstanceOf(IOException.class);
+    first.getScheduler().tick();
+    cluster.applyRecord(
+        new RegisterBrokerRecordBuilder().setBrokerId(1).setBrokerEpoch(10).build());
+    first.getScheduler().tick();
+
+    assertThat(first.getPlane().getStatus().offlineDirectoryCount()).isOne();
   }
 
   @Test
@@ -180,7 +237,7 @@ class LogDirectoriesTest {
       long epoch = 10 + 2L * operationCount;
       try {
         first.start(epoch);
-        isInterrupted = false;
+        isInterrupted = first.getPlane().getStatus().offlineDirectoryCount() > 0;
       } catch (IOException e) {
         assertThat(e).hasMessageContaining("Injected failure");
       }
