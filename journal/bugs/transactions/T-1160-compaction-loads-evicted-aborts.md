@@ -14,7 +14,7 @@
 - **Cost,** not timed: after an eviction, a pass reads its segments once more. It covers up to 93,000 evicted aborts per GiB of heap, so a log with more needs several passes.
   At the memory limit, a partition can refuse new transactions until its pass ends.
   By reading, the repair of a compacted log and the comparison of a stray explain no missing record by an unverified one, so they reject more copies and keep more strays after an eviction.
-- **Regression,** still open: that repair can reject every copy ([D-1210](../storage/D-1210-repair-after-evicted-aborts.md)).
+- **Regression,** since narrowed: that repair could reject every copy ([D-1210](../storage/D-1210-repair-after-evicted-aborts.md)).
 - **Still a limit,** by reading: a fetch's scan has no reservation. It loads all aborts up to the marker of the response's longest transaction, which the next check evicts.
 - **Test:** `TransactionStateTest.compactsEvictedAbortsInPassesWithinTheMemoryLimit` and `evictsNoAbortedTransactionDuringARewrite`, and `AbortedTransactionsTest`.
 - **On real processes,** the original case (5,943 transactions in 200 partitions) ends without an exit, and no sample of `producer_state` exceeds 6.4 of its 6.7 MB.

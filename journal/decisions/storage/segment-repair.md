@@ -57,6 +57,8 @@ Removal proceeds from the oldest segment, so it is a compaction, and a crash lea
 - Only the unreadable offsets are copied, so a flipped bit beside a tombstone does not remove that tombstone. Valid markers always stay, and so do valid
   tombstones unless their transaction has lost its marker.
 - The local gaps show what the log has compacted. A filler of lost records is no such gap, on either replica.
+- Those gaps must be readable, so the later segments are repaired first ([D-1211](../../bugs/storage/D-1211-repair-before-later-damage.md)).
+- Evicted outcomes come from the markers ([D-1210](../../bugs/storage/D-1210-repair-after-evicted-aborts.md)).
 - The peer keeps compacting. Each copied range is therefore read again after the reads that depend on it, and a difference ends the attempt. Its other
   batches may change: a value that it removes meanwhile has a successor in the local log or in a copied range.
 - A follower that is copying the log cannot know which later records its leader has removed, so it repairs only exactly until its copy ends.

@@ -15,6 +15,7 @@ import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.protocol.record.RecordCursor;
 import io.towline.simulator.disk.MemoryDisk;
 import io.towline.storage.batch.AbortedTransactions;
+import io.towline.storage.log.AbortScan;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.recovery.RemoteCopy;
 import io.towline.storage.segment.DirectoryNames;
@@ -72,9 +73,23 @@ class CompactedRepairTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void keepsTheCommittedValuesOnEveryReplica(int seed) throws IOException {
+    runRandomSteps(seed, /* evictsAborts= */ false);
+  }
+
+  /** About 2% of the seeds above the default count leave a log unrepaired (D-1210). */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void keepsTheCommittedValuesAfterEvictions(int seed) throws IOException {
+    runRandomSteps(seed, /* evictsAborts= */ true);
+  }
+
+  private void runRandomSteps(int seed, boolean evictsAborts) throws IOException {
     random.setSeed(seed * 0x9E3779B97F4A7C15L);
     for (int step = 0; step < STEP_COUNT; step++) {
       writeRecords();
+      if (evictsAborts) {
+        IntStream.rangeClosed(1, 3).forEach(this::evictAbortedRangesIfAny);
+      }
       int brokerId = 1 + random.nextInt(3);
       switch (random.nextInt(10)) {
         case 0, 1, 2 -> compactLog(brokerId);
@@ -225,11 +240,117 @@ class CompactedRepairTest {
     assertThatThrownBy(() -> assertThat(isRepaired).isTrue()).isInstanceOf(AssertionError.class);
   }
 
-  /** If {@code isOpenAtDamage}, the damaged offsets could have held the transaction's marker. */
+  /** Broker 3 has the value and its tombstone, and broker 2 has neither. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsAKeyDeletedIfTheBatchOfItsExpiredTombstoneIsDamagedToo(boolean isSecondDamaged)
+      throws IOException {
+    cluster.setTopicConfig("segment.bytes", "130");
+    cluster.writeAndCommit(createBatchBuilder("deleted", "value").append(Batches.TIMESTAMP, UTF_8.encode("first"), UTF_8.encode("value")).build(0, -1));
+    long secondOffset =
+        cluster.writeAndCommit(createBatchBuilder("second", "value").append(Batches.TIMESTAMP, UTF_8.encode("deleted"), null).build(0, -1));
+    writeValue("third", "value");
+    for (int count = 0; count < 2; count++) {
+      compactLog(1);
+      compactLog(2);
+    }
+    moveLog(1);
+    Map<String, String> expected = readTable(3);
+    flipBits(1, 0, /* isIdentifiable= */ false);
+    if (isSecondDamaged) {
+      flipBits(1, secondOffset, /* isIdentifiable= */ true);
+    }
+    assertThat(isReadable(1)).isFalse();
+    repairLog(1, List.of(3, 2));
+
+    assertThat(readTable(1)).isEqualTo(expected);
+  }
+
+  /** If {@code isOpenAtDamage}, only its header shows that the damaged batch was no marker. */
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
   void repairsALogWithAbortsThatThePeerHasCompacted(boolean isEvicted, boolean isOpenAtDamage)
       throws IOException {
+    long damagedOffset = writeAbortsThatThePeerCompacts(isOpenAtDamage);
+    if (isEvicted) {
+      evictAbortedRanges(1);
+    }
+    damageBatch(1, damagedOffset, /* isIdentifiable= */ true);
+    attemptRepair(1, new ReliableCopy(createCopy(2)));
+
+    assertThat(readTable(1)).isEqualTo(expectedTable);
+  }
+
+  // Expected to fail: journal/bugs/storage/D-1210-repair-after-evicted-aborts.md
+  @Test
+  void repairsADamagedHeaderInsideALargeEvictedAbort() throws IOException {
+    long damagedOffset = writeAbortsThatThePeerCompacts(/* isOpenAtDamage= */ true);
+    evictAbortedRanges(1);
+    flipControlFlag(1, damagedOffset);
+    attemptRepair(1, new ReliableCopy(createCopy(2)));
+    boolean isRepaired = isReadable(1);
+
+    assertThatThrownBy(() -> assertThat(isRepaired).isTrue()).isInstanceOf(AssertionError.class);
+  }
+
+  /** The producer's next marker after the damaged commit is an abort. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAPeerThatHasLostAnEvictedTransactionWithItsCommit(boolean isFlagDamaged)
+      throws IOException {
+    transactions.writeRecord(2, 0, 0, "a-aborted");
+    transactions.abortTransaction(2, 0);
+    long firstOffset = getLog(1).getEndOffset();
+    for (int sequence = 0; sequence < 5; sequence++) {
+      transactions.writeRecord(1, 0, sequence, sequence + "-committed");
+    }
+    long markerOffset = getLog(1).getEndOffset();
+    transactions.commitTransaction(1, 0);
+    transactions.writeRecord(1, 0, 5, "b-aborted");
+    transactions.abortTransaction(1, 0);
+    writeValue("key1", "value");
+    evictAbortedRanges(1);
+    if (isFlagDamaged) {
+      flipControlFlag(1, markerOffset);
+    } else {
+      damageBatch(1, markerOffset, /* isIdentifiable= */ true);
+    }
+    attemptRepair(1, new ReliableCopy(omitBatches(createCopy(2), firstOffset, markerOffset + 1)));
+
+    assertThat(isReadable(1)).isFalse();
+  }
+
+  /** The peer lacks five values, whose successors are in a transaction with an evicted outcome. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void explainsAMissingValueOnlyByACommittedSuccessor(boolean isCommitted) throws IOException {
+    transactions.writeRecord(2, 0, 0, "a-aborted");
+    transactions.abortTransaction(2, 0);
+    long firstOffset = getLog(1).getEndOffset();
+    for (int sequence = 0; sequence < 5; sequence++) {
+      transactions.writeRecord(1, 0, sequence, sequence + "-first");
+    }
+    transactions.commitTransaction(1, 0);
+    long damagedOffset = transactions.writeRecord(2, 0, 1, "b-aborted");
+    transactions.abortTransaction(2, 0);
+    for (int sequence = 0; sequence < 5; sequence++) {
+      transactions.writeRecord(3, 0, sequence, sequence + "-second");
+    }
+    if (isCommitted) {
+      transactions.commitTransaction(3, 0);
+    } else {
+      transactions.abortTransaction(3, 0);
+    }
+    writeValue("key1", "value");
+    evictAbortedRanges(1);
+    damageBatch(1, damagedOffset, /* isIdentifiable= */ true);
+    attemptRepair(1, new ReliableCopy(omitBatches(createCopy(2), firstOffset, damagedOffset + 1)));
+
+    assertThat(isReadable(1)).isEqualTo(isCommitted);
+  }
+
+  /** Returns the offset of an aborted batch that broker 2 has removed. */
+  private long writeAbortsThatThePeerCompacts(boolean isOpenAtDamage) throws IOException {
     writeValue("key0", "value");
     for (int sequence = 0; sequence < 10; sequence++) {
       transactions.writeRecord(1, 0, sequence, sequence + "-aborted");
@@ -251,19 +372,7 @@ class CompactedRepairTest {
     transactions.abortTransaction(2, 0);
     writeValue("key1", "value");
     compactLog(2);
-    if (isEvicted) {
-      evictAbortedRanges(1);
-    }
-    damageBatch(1, damagedOffset, /* isIdentifiable= */ true);
-    attemptRepair(1, new ReliableCopy(createCopy(2)));
-    boolean isRepaired = isReadable(1);
-
-    if (isEvicted) {
-      // Expected to fail: journal/bugs/storage/D-1210-repair-after-evicted-aborts.md
-      assertThatThrownBy(() -> assertThat(isRepaired).isTrue()).isInstanceOf(AssertionError.class);
-    } else {
-      assertThat(readTable(1)).isEqualTo(expectedTable);
-    }
+    return damagedOffset;
   }
 
   /** The peer removes another early value before each of its first reads. */
@@ -441,6 +550,13 @@ class CompactedRepairTest {
   }
 
   private void evictAbortedRanges(int brokerId) {
+    evictAbortedRangesIfAny(brokerId);
+    AbortedTransactions aborted =
+        getLog(brokerId).getStateProvider().getTransactionOutcomes().aborted();
+    assertThat(aborted.isUnverified(0)).isTrue();
+  }
+
+  private void evictAbortedRangesIfAny(int brokerId) {
     cluster
         .getBroker(brokerId)
         .getReplica(0)
@@ -448,9 +564,6 @@ class CompactedRepairTest {
           producers.getTransactions().evictAborted(/* segmentOffsets= */ new long[] {0});
           return producers.recountTransactionBytes();
         });
-    AbortedTransactions aborted =
-        getLog(brokerId).getStateProvider().getTransactionOutcomes().aborted();
-    assertThat(aborted.isUnverified(0)).isTrue();
   }
 
   private void damageBatch(int brokerId, long offset, boolean isIdentifiable) throws IOException {
@@ -461,16 +574,32 @@ class CompactedRepairTest {
   /** Flips a bit of the batch's last record, and unless it is identifiable, one of its checksum. */
   private void flipBits(int brokerId, long offset, boolean isIdentifiable) throws IOException {
     PartitionLog log = getLog(brokerId);
-    log.flushSegments();
-    log.shrinkCache(0);
+    long position = findFilePosition(log, offset);
     Segment segment = log.getSegments().find(offset);
-    long position = log.read(segment.getBaseOffset(), offset, 1 << 20, true).remaining();
     long endPosition = position + log.read(offset, Long.MAX_VALUE, 0, true).remaining();
     MemoryDisk disk = cluster.getBroker(brokerId).disk;
     disk.flipBit(segment.getPath(), 8 * (endPosition - 2));
     if (!isIdentifiable) {
       disk.flipBit(segment.getPath(), 8 * (position + RecordBatch.CHECKSUM_INDEX));
     }
+  }
+
+  private void flipControlFlag(int brokerId, long offset) throws IOException {
+    PartitionLog log = getLog(brokerId);
+    long position = findFilePosition(log, offset) + RecordBatch.ATTRIBUTES_INDEX + 1;
+    cluster
+        .getBroker(brokerId)
+        .disk
+        .flipBit(log.getSegments().find(offset).getPath(), 8 * position + 5);
+    assertThat(isReadable(brokerId)).isFalse();
+  }
+
+  /** Also moves the batch at {@code offset} from the cache to its file. */
+  private static long findFilePosition(PartitionLog log, long offset) throws IOException {
+    log.flushSegments();
+    log.shrinkCache(0);
+    return log.read(log.getSegments().find(offset).getBaseOffset(), offset, 1 << 20, true)
+        .remaining();
   }
 
   private void attemptRepair(int brokerId, RemoteCopy... copies) throws IOException {
@@ -635,6 +764,7 @@ class CompactedRepairTest {
   private Map<String, String> readTable(int brokerId) throws IOException {
     PartitionLog log = getLog(brokerId);
     AbortedTransactions aborted = log.getStateProvider().getTransactionOutcomes().aborted();
+    AbortScan.verifyRange(log, aborted, 0, log.getEndOffset(), Long.MAX_VALUE, () -> false);
     var table = new TreeMap<String, String>();
     var openProducerIds = new HashSet<Long>();
     log.forEachBatch(

@@ -6,6 +6,7 @@ import io.towline.storage.batch.EmptyBatches;
 import io.towline.storage.batch.FillerBatches;
 import io.towline.storage.compaction.KeyHasher;
 import io.towline.storage.compaction.RecordFilter;
+import io.towline.storage.disk.Disk;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.TransactionOutcomes;
 import java.nio.ByteBuffer;
@@ -46,6 +47,8 @@ final class RemovedRecords {
   private final RemoteCopy copy;
   private final BooleanSupplier isCanceled;
   private final long cleanOffset;
+  private final TransactionOutcomes outcomes;
+  private final ScannedOutcomes scanned;
   private final List<CopiedRange> copiedRanges = new ArrayList<>();
 
   /** By producer id, the span of its transactions that may have lost their markers. */
@@ -66,21 +69,24 @@ final class RemovedRecords {
 
   private long unexplainedKeyCount;
 
-  private RemovedRecords(PartitionLog log, RemoteCopy copy, BooleanSupplier isCanceled) {
+  private RemovedRecords(Disk disk, PartitionLog log, RemoteCopy copy, BooleanSupplier isCanceled) {
     this.log = log;
     this.copy = copy;
     this.isCanceled = isCanceled;
     cleanOffset = log.getCompaction().cleanOffset();
+    outcomes = log.getStateProvider().getTransactionOutcomes();
+    scanned = new ScannedOutcomes(disk, log);
   }
 
   /** Examines the damaged ranges below {@code endOffset}. */
   static RemovedRecords findRecords(
-      PartitionLog log, RemoteCopy copy, long endOffset, BooleanSupplier isCanceled)
+      Disk disk, PartitionLog log, RemoteCopy copy, long endOffset, BooleanSupplier isCanceled)
       throws UnusableCopyException {
-    var removed = new RemovedRecords(log, copy, isCanceled);
+    var removed = new RemovedRecords(disk, log, copy, isCanceled);
     removed.readDamagedRanges(endOffset);
     // Below cleanOffset, the log's own pass has removed every value that a lost record superseded.
     if (removed.gapEndOffset > removed.cleanOffset || !removed.unmarkedTransactions.isEmpty()) {
+      removed.scanUnverifiedOutcomes();
       removed.compareBatches();
       removed.explainValues();
     }
@@ -169,8 +175,11 @@ final class RemovedRecords {
   }
 
   private void addCopiedBatch(long offset, RecordBatch batch) {
+    // A filler can end the range of each segment, so the ranges of two segments stay separate.
     CopiedRange range =
-        !copiedRanges.isEmpty() && copiedRanges.getLast().endOffset == offset
+        !copiedRanges.isEmpty()
+                && copiedRanges.getLast().endOffset == offset
+                && !log.startsSegment(offset)
             ? copiedRanges.removeLast()
             : new CopiedRange(offset, offset, 0);
     copiedRanges.add(
@@ -187,6 +196,21 @@ final class RemovedRecords {
             transaction.producerId, transaction, RemovedRecords::joinTransactions);
       }
     }
+  }
+
+  private void scanUnverifiedOutcomes() throws UnusableCopyException {
+    if (outcomes.aborted().findUnverifiedOffset(log.getStartOffset()) < log.getEndOffset()) {
+      scanLog(
+          log.getEndOffset(),
+          (offset, batch, isCopied) -> {
+            scanned.addBatch(offset, batch, isCopied);
+            return true;
+          });
+    }
+  }
+
+  private boolean isAborted(RecordBatch batch) {
+    return outcomes.aborted().contains(batch) || scanned.isAborted(batch);
   }
 
   /** Finds the values before the last gap that the copy lacks. */
@@ -229,7 +253,7 @@ final class RemovedRecords {
   }
 
   private void addTombstones(RecordBatch batch) throws UnusableCopyException {
-    if (log.getStateProvider().getTransactionOutcomes().aborted().contains(batch)) {
+    if (isAborted(batch)) {
       return;
     }
     for (RecordCursor record = batch.openCursor(); record.next(); ) {
@@ -264,7 +288,6 @@ final class RemovedRecords {
 
   /** Returns false if one of {@code scanCount} scans exceeds {@link #MAX_KEY_COUNT}. */
   private boolean countUnexplainedKeys(int scanCount) throws UnusableCopyException {
-    TransactionOutcomes outcomes = log.getStateProvider().getTransactionOutcomes();
     unexplainedKeyCount = 0;
     for (int index = 0; index < scanCount; index++) {
       int scanIndex = index;
@@ -277,13 +300,16 @@ final class RemovedRecords {
               missingOffsetCount +=
                   batch.endOffset() - Math.min(offset, batch.baseOffset()) - batch.recordCount();
             }
-            if (batch.isControl() || outcomes.aborted().contains(batch)) {
+            // A concurrent AbortScan adds a range before it marks the offsets as verified.
+            boolean isUnverified =
+                batch.isTransactional()
+                    && outcomes.aborted().isUnverified(batch.baseOffset())
+                    && !scanned.isCommitted(batch);
+            if (batch.isControl() || isAborted(batch)) {
               return true;
             }
             boolean mayBeCommitted =
                 !batch.isTransactional() || batch.baseOffset() < outcomes.lastStableOffset();
-            boolean isUnverified =
-                batch.isTransactional() && outcomes.aborted().isUnverified(batch.baseOffset());
             for (RecordCursor record = batch.openCursor(); record.next(); ) {
               ByteBuffer key = record.key();
               if (key == null) {

@@ -4,6 +4,8 @@ import io.towline.storage.disk.Disk;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.segment.Segment;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -50,7 +52,10 @@ public final class RepairQueue {
 
   /** Makes one attempt on each segment. One thread calls it at a time. */
   public void attemptRepairs() throws IOException {
-    for (var entry : Map.copyOf(repairs).entrySet()) {
+    // A repair can depend on those of its log's later segments.
+    var entries = new ArrayList<>(Map.copyOf(repairs).entrySet());
+    entries.sort(Comparator.comparingLong(entry -> -entry.getKey().getBaseOffset()));
+    for (var entry : entries) {
       if (!isCanceled.getAsBoolean() && entry.getValue().attemptRepair(copyFinder)) {
         repairs.remove(entry.getKey());
       }

@@ -162,6 +162,11 @@ final class SegmentRepair {
       problems.add("this replica must first complete its copy of the log");
       return null;
     }
+    if (log.getPolicy().compacts() && hasDamage(getEndOffset(segment), log.getEndOffset())) {
+      // Only the later batches show which tombstones and markers this log has removed.
+      problems.add("a later segment of this replica must be repaired first");
+      return null;
+    }
     record Fallback(Candidate candidate, RemovedRecords removed) {}
 
     var fallbacks = new ArrayList<Fallback>();
@@ -173,7 +178,7 @@ final class SegmentRepair {
           return candidate.copy;
         }
         RemovedRecords removed =
-            RemovedRecords.findRecords(log, copy, getEndOffset(segment), this::isCanceled);
+            RemovedRecords.findRecords(disk, log, copy, getEndOffset(segment), this::isCanceled);
         if (removed.hasCopyLostRecords()) {
           problems.add(candidate.copy + ": it has lost records that this replica has");
         } else if (removed.getUnexplainedKeyCount() == 0) {
@@ -331,11 +336,14 @@ final class SegmentRepair {
         return false;
       }
     }
+    // The failed read may have extended far beyond its first offset.
+    return hasDamage(damagedOffset, getEndOffset(segment));
+  }
+
+  /** A read that fails also queues the repair of its segment. */
+  private boolean hasDamage(long startOffset, long endOffset) {
     try {
-      // The failed read may have extended far beyond its first offset.
-      var batches =
-          new BatchCursor(
-              log, Math.max(damagedOffset, log.getStartOffset()), getEndOffset(segment));
+      var batches = new BatchCursor(log, startOffset, endOffset);
       for (ByteBuffer batch = batches.next(); batch != null && !isStopping.getAsBoolean(); ) {
         batch = batches.next();
       }
