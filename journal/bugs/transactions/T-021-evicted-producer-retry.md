@@ -19,7 +19,25 @@
 - **Tried: finding the producer in the log,** as a fetch finds evicted aborts. A prototype searched for each unknown producer in the evicted id range, whatever its timestamp, confirmed a batch that it found, and appended any other.
   In the simulator it confirmed the renewed retry, but stored it twice again once DeleteRecords had removed the first attempt. Of 500 new producers, in a partition with room for 55, none caused a search with ids from one broker, 282 did with three, and 395 with thirty.
   Each search reads up to 64 MiB on a disk thread, so plain use with short-lived producers would overload the disks. Aborts differ: a fetch names their offsets, and they matter only while those records exist. It was not kept.
-- **Not built: positions on the disk.** That is the only exact design. It needs a new file for each log, which a new replica, a move and a truncation must all carry along.
+- **Tried: positions on the disk,** the only exact design. A prototype of about 130 lines wrote each evicted position at byte 8 * id of one file for each log, and read it for an unknown producer in the evicted id range.
+  It synced the file before each snapshot and start state, copied it in a move, and sent all of it with the start state. In the simulator, 500 producers wrote to a partition with room for about 55,
+  and then each resent its batch with a new timestamp, the oldest first:
+
+  | Before the retries | Without the file | With it |
+  |---|---|---|
+  | Nothing, a failover, a power loss, a kill after a checkpoint, a new replica, or a move and a power loss | 500 duplicates | None; all 500 confirmed |
+  | Each of those, after DeleteRecords | 500 duplicates | None; 450 get UNKNOWN_SERVER_ERROR |
+  | DeleteRecords, and the loss of the file | 500 duplicates | 434 duplicates |
+  | A truncation of all 500 batches, so that each retry is valid | All stored | 427 get UNKNOWN_SERVER_ERROR |
+
+  So it ends the duplicate, but it was not kept:
+  - **Truncation.** The file keeps the positions of discarded batches, and refuses their retries for good. A position needs its offset and its predecessor, or must be written only once it is committed, while an append under a full pool must evict at once.
+  - **I/O under the replica's lock.** Evictions, lookups and start states all happen there, on event loops. The simulator forbids that, and the table was measured with its check off.
+    A correct version needs a bounded queue of writes that stops followers when it is full, and lookups on a disk thread.
+  - **Plain use.** The 500 short-lived producers caused 1,336 writes on three replicas. The first batch of none needed a read with ids from one broker, of 280 with three, and of 394 with thirty.
+  - **Size,** by calculation. A new replica gets 16 bytes for each producer in one record, so 2 million exceed the start state's 32 MiB, and the transfer needs pages. The file also needs checksums, expiry, space accounting and a copy from a peer after its loss.
+
+  Those parts are a second replicated store, with a new stored format and a new wire format. They were not built.
 - **No fix within the memory.** Take n producers that each have sent one batch, of which any subset was stored, and let retention delete those batches. A right answer to each retry tells whether it was stored, so the state needs n bits, and n has no bound.
-  Only storage that grows with n, or a refusal of some valid batches, avoids the duplicate. The first is the design above, which remains untried.
+  Only storage that grows with n, or a refusal of some valid batches, avoids the duplicate. The first is the design above.
 - **Tests.** `ProducerStateTest.storesNoRenewedRetryOfARecentlyEvictedProducer`. Expected to fail: `.storesNoRenewedRetryOfAProducerWhosePositionIsEvicted`.
