@@ -9,7 +9,7 @@
 - **Fix:** `ScannedOutcomes` gives each batch the outcome of its producer's next marker, in one more scan of the repair and two bitmaps of offsets.
   A transaction that is open at a gap in the damaged offsets gets no outcome, since its marker may have been there.
   The exception is a gap for which the damaged file still has one data batch's header: both of its offsets must match, and two fields must differ from a marker's.
-- **Each part's gain.** The scan alone repaired 0 of 5 partitions in the original case, which has 24 concurrent producers. With the header, all 5 were repaired, and `read_committed` returned exactly the 129,100 committed records (one run each).
+- **Each part's gain.** The scan alone repaired 0 of 5 partitions in the original case, which has 24 concurrent producers. With the header, all 5 were repaired in each of three runs, and `read_committed` returned exactly the committed records.
   The random test, with an eviction before each of a seed's 40 steps, failed in 121 of 200 seeds without the fix. With it, 16 of 800 leave a log unrepaired, from seed 49 on, and none has a wrong record.
 - **Still open:** the damage hits a header, a marker or several batches, the other replicas have compacted those offsets, and the evicted transactions that are open there have more missing keys than the gap has offsets.
   The readable batches of both logs are then the same as if the peer had lost a committed transaction with its marker, so the repair refuses it. Only an index of the aborts on disk could tell the two apart.

@@ -246,9 +246,15 @@ class CompactedRepairTest {
   void keepsAKeyDeletedIfTheBatchOfItsExpiredTombstoneIsDamagedToo(boolean isSecondDamaged)
       throws IOException {
     cluster.setTopicConfig("segment.bytes", "130");
-    cluster.writeAndCommit(createBatchBuilder("deleted", "value").append(Batches.TIMESTAMP, UTF_8.encode("first"), UTF_8.encode("value")).build(0, -1));
+    cluster.writeAndCommit(
+        createBatchBuilder("deleted", "value")
+            .append(Batches.TIMESTAMP, UTF_8.encode("first"), UTF_8.encode("value"))
+            .build(0, -1));
     long secondOffset =
-        cluster.writeAndCommit(createBatchBuilder("second", "value").append(Batches.TIMESTAMP, UTF_8.encode("deleted"), null).build(0, -1));
+        cluster.writeAndCommit(
+            createBatchBuilder("second", "value")
+                .append(Batches.TIMESTAMP, UTF_8.encode("deleted"), null)
+                .build(0, -1));
     writeValue("third", "value");
     for (int count = 0; count < 2; count++) {
       compactLog(1);

@@ -81,7 +81,14 @@ class LogDirectoriesTest {
     assertThat(cluster.writeAndCommit("c")).isOne();
     assertThat(cluster.awaitError(first.produce(1, -1, Batches.createBatch("d"))))
         .isIn(ErrorCode.KAFKA_STORAGE_ERROR, ErrorCode.NOT_LEADER_OR_FOLLOWER);
-    assertThat(first.getPlane().getReplicas().getBroker().getImage().getPartition(cluster.getTopicId(), 1).getDirectory(1))
+    assertThat(
+            first
+                .getPlane()
+                .getReplicas()
+                .getBroker()
+                .getImage()
+                .getPartition(cluster.getTopicId(), 1)
+                .getDirectory(1))
         .isEqualTo(first.getDirectoryId(1));
 
     first.shutDown();

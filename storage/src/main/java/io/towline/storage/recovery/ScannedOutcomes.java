@@ -35,7 +35,9 @@ final class ScannedOutcomes {
     this.log = log;
   }
 
-  /** Adds the first batch from {@code offset} on, which is another replica's if {@code isCopied}. */
+  /**
+   * Adds the first batch from {@code offset} on, which is another replica's if {@code isCopied}.
+   */
   void addBatch(long offset, RecordBatch batch, boolean isCopied) {
     if (isCopied
         && (batch.baseOffset() > offset || FillerBatches.isFiller(batch))
