@@ -25,20 +25,26 @@ import io.towline.protocol.message.group.ListGroupsResponse;
 import io.towline.protocol.message.streams.Topology;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordCursor;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A release that skips the records of a group has given its id to a group of another type. */
 class ReusedGroupIdTest {
   private static final GroupKey KEY = new GroupKey(GROUP);
+
+  private record EncodedRecord(ByteBuffer key, @Nullable ByteBuffer value) {}
 
   private final CoordinatorHarness harness = new CoordinatorHarness();
 
@@ -65,6 +71,7 @@ class ReusedGroupIdTest {
     assertThat(listGroupTypes()).containsExactly(type);
     assertThat(harness.getBatches()).hasSize(batchCount);
     assertThat(canStockReplay(/* skipsStreamsGroups= */ false)).isEqualTo(type.equals("classic"));
+    assertThat(canStockReplayAfterCompaction()).isTrue();
     assertThat(describeLastBatch()).contains("-" + getGroupRecordType(formerType).code());
   }
 
@@ -167,6 +174,7 @@ class ReusedGroupIdTest {
 
     assertThat(describeLastBatch()).containsExactly("-2", "-6", "-3", "-11", "-15", "+2");
     assertThat(canStockReplay(/* skipsStreamsGroups= */ false)).isTrue();
+    assertThat(canStockReplayAfterCompaction()).isTrue();
     int batchCount = harness.getBatches().size();
     harness.failOver();
     assertThat(harness.getBatches()).hasSize(batchCount);
@@ -300,16 +308,69 @@ class ReusedGroupIdTest {
     assertThat(canStockReplay(/* skipsStreamsGroups= */ false)).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"consumer, classic", "consumer, consumer", "streams, classic", "streams, streams"})
+  void writesARepairThatStockReplaysAfterCompaction(String formerType, String lastType) {
+    writeGroup(formerType);
+    writeOffset();
+    writeMemberTombstone(formerType);
+    writeGroup("classic");
+
+    harness.failOver();
+
+    harness.writeRecord(RecordType.CLASSIC_GROUP, KEY, null);
+    writeGroup(lastType);
+    assertThat(canStockReplay(/* skipsStreamsGroups= */ false)).isTrue();
+    assertThat(canStockReplayAfterCompaction()).isTrue();
+  }
+
+  @Test
+  void predictsThatATombstoneGivesItsTypeToTheGroupOfAnOffset() {
+    writeOffset();
+    writeMemberTombstone("streams");
+    assertThat(canStockReplay(/* skipsStreamsGroups= */ false)).isTrue();
+
+    harness.writeRecord(RecordType.TARGET_EPOCH, KEY, null);
+
+    assertThat(canStockReplay(/* skipsStreamsGroups= */ false)).isFalse();
+  }
+
+  @Test
+  void predictsThatStockFailsAtAShareGroupThatFollowsAnOffset() {
+    writeOffset();
+    writeGroup("share");
+
+    assertThat(canStockReplay(/* skipsStreamsGroups= */ false)).isFalse();
+  }
+
   private boolean canStockReplay(boolean skipsStreamsGroups) {
     var replay = new StockGroupReplay(skipsStreamsGroups);
+    return listRecords().stream()
+        .allMatch(record -> replay.tryReplayRecord(record.key(), record.value()));
+  }
+
+  private boolean canStockReplayAfterCompaction() {
+    var latestRecords = new LinkedHashMap<ByteBuffer, EncodedRecord>();
+    listRecords().forEach(record -> latestRecords.putLast(record.key(), record));
+    var replay = new StockGroupReplay(/* skipsStreamsGroups= */ false);
+    return latestRecords.values().stream()
+        .allMatch(record -> replay.tryReplayRecord(record.key(), record.value()));
+  }
+
+  private List<EncodedRecord> listRecords() {
+    var records = new ArrayList<EncodedRecord>();
     for (RecordBatch batch : harness.getBatches()) {
       for (RecordCursor record = batch.openCursor(); record.next(); ) {
-        if (!replay.tryReplayRecord(record.key(), record.value())) {
-          return false;
-        }
+        records.add(new EncodedRecord(record.key(), record.value()));
       }
     }
-    return true;
+    return records;
+  }
+
+  private void writeMemberTombstone(String type) {
+    RecordType<MemberKey, ?> recordType =
+        type.equals("streams") ? RecordType.STREAMS_MEMBER : RecordType.MEMBER;
+    harness.writeRecord(recordType, new MemberKey(GROUP, "member"), null);
   }
 
   private static RecordType<GroupKey, ?> getGroupRecordType(String type) {

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
@@ -28,20 +29,29 @@ public record ReusedGroupId(
    * and written again last.
    */
   public void visitRepairRecords(BiConsumer<ByteBuffer, @Nullable ByteBuffer> visitor) {
-    // The deletion of a classic or a consumer group removes the group that stock creates for
-    // offsets. Both are written, since compaction drops the one whose type the present group has.
+    // Compaction can drop the classic tombstone. Stock then holds the group that it creates for
+    // offsets, which the tombstone of a former member turns into a group of that member's type.
     var key = new GroupKey(groupId);
+    boolean wasStreamsGroup = outdatedKeys.stream().anyMatch(ReusedGroupId::isStreamsKey);
     var deletedKeys =
         new LinkedHashSet<>(
             List.of(
                 RecordType.CLASSIC_GROUP.encodeKey(key),
-                RecordType.TARGET_EPOCH.encodeKey(key),
-                RecordType.GROUP_EPOCH.encodeKey(key)));
+                (wasStreamsGroup ? RecordType.STREAMS_TARGET_EPOCH : RecordType.TARGET_EPOCH)
+                    .encodeKey(key),
+                (wasStreamsGroup ? RecordType.STREAMS_EPOCH : RecordType.GROUP_EPOCH)
+                    .encodeKey(key)));
     deletedKeys.addAll(outdatedKeys);
     deletedKeys.forEach(deletedKey -> visitor.accept(deletedKey.duplicate(), null));
     for (Map.Entry<ByteBuffer, ByteBuffer> record : currentRecords.entrySet()) {
       visitor.accept(record.getKey().duplicate(), record.getValue().duplicate());
     }
+  }
+
+  private static boolean isStreamsKey(ByteBuffer key) {
+    return Objects.equals(
+        GroupKeyIndex.findGroupCode(LatestRecords.getTypeCode(key)),
+        RecordType.STREAMS_EPOCH.code());
   }
 
   public long estimateRepairBytes() {

@@ -10,6 +10,12 @@ import org.jspecify.annotations.Nullable;
  * consumer, share or streams group whose id has a group of another type.
  */
 public final class StockGroupReplay {
+  /**
+   * A classic group without a protocol type, which only holds offsets. Any record of a consumer or
+   * streams group converts it, including a tombstone.
+   */
+  private static final int SIMPLE_GROUP_CODE = RecordType.OFFSET.code();
+
   private final boolean skipsStreamsGroups;
   private final Map<String, Integer> groupCodesById = new HashMap<>();
 
@@ -20,26 +26,35 @@ public final class StockGroupReplay {
   /** Takes the next record, and returns false if stock fails at it. */
   public boolean tryReplayRecord(ByteBuffer key, @Nullable ByteBuffer value) {
     int code = LatestRecords.getTypeCode(key);
+    if (code == RecordType.OFFSET.code() && value != null) {
+      groupCodesById.putIfAbsent(decodeGroupId(key), SIMPLE_GROUP_CODE);
+    }
     Integer groupCode = GroupKeyIndex.findGroupCode(code);
     if (groupCode == null || (skipsStreamsGroups && groupCode == RecordType.STREAMS_EPOCH.code())) {
       return true;
     }
-    String groupId = RecordType.CLASSIC_GROUP.decodeKey(key).groupId();
+    String groupId = decodeGroupId(key);
+    Integer heldCode = groupCodesById.get(groupId);
     boolean isClassic = code == RecordType.CLASSIC_GROUP.code();
-    if (!isClassic && !groupCode.equals(groupCodesById.getOrDefault(groupId, groupCode))) {
+    if (!isClassic
+        && heldCode != null
+        && !heldCode.equals(groupCode)
+        && (heldCode != SIMPLE_GROUP_CODE || groupCode == RecordType.SHARE_EPOCH.code())) {
       return false;
     }
-    if (value == null) {
-      groupCodesById.remove(groupId, code);
-    } else {
-      groupCodesById.put(groupId, groupCode);
-    }
-    // A classic group without a protocol type only holds offsets, and yields to another type.
-    if (isClassic
-        && (value == null
-            || RecordType.CLASSIC_GROUP.decodeValue(value).protocolType().isEmpty())) {
+    if (value == null && (code == groupCode || heldCode == null)) {
       groupCodesById.remove(groupId);
+    } else {
+      boolean isSimple =
+          isClassic
+              && value != null
+              && RecordType.CLASSIC_GROUP.decodeValue(value).protocolType().isEmpty();
+      groupCodesById.put(groupId, isSimple ? SIMPLE_GROUP_CODE : groupCode);
     }
     return true;
+  }
+
+  private static String decodeGroupId(ByteBuffer key) {
+    return RecordType.CLASSIC_GROUP.decodeKey(key).groupId();
   }
 }
