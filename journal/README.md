@@ -135,6 +135,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Share groups](decisions/coordinators/share-groups.md)
 - [The order of a share group's state](decisions/coordinators/share-state-order.md)
 - [Coordinator state that one broker inherits](decisions/coordinators/inherited-state.md)
+- [Idle transactional ids](decisions/coordinators/idle-transactional-ids.md)
 - [Identifying the log of a share group's position](decisions/coordinators/share-log-epochs.md)
 - [The read-ahead of share partitions](decisions/coordinators/share-read-ahead.md)
 - [Features that only stock brokers serve](decisions/coordinators/stock-broker-features.md)

@@ -16,7 +16,9 @@ import io.towline.coordinator.transaction.TransactionFilter;
 import io.towline.coordinator.transaction.TransactionShard;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Uuid;
+import io.towline.protocol.message.transaction.DescribeTransactionsResponse;
 import io.towline.protocol.message.transaction.ListTransactionsRequest;
+import io.towline.protocol.message.transaction.ListTransactionsRequestBuilder;
 import io.towline.protocol.message.transaction.ListTransactionsResponse;
 import io.towline.protocol.message.transaction.WriteTxnMarkersRequest;
 import io.towline.protocol.message.transaction.WriteTxnMarkersResponse;
@@ -458,6 +460,85 @@ class TransactionCoordinatorTest implements ClusterAccess {
     assertThat(addPartition(producer)).isCompleted();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void countsAnIdleIdAsLessThanHalfOfAnActiveOne(boolean failsOver) {
+    ProducerIdentity producer = initProducer(null).resultNow();
+    harness.advance(2_000);
+    long activeBytes = pool.getUsedBytes();
+
+    waitUntilIdle(failsOver);
+
+    assertThat(describeState()).isEqualTo("Empty");
+    assertThat(listIds()).containsExactly(NAME);
+    harness.advance(2_000);
+    assertThat(pool.getUsedBytes()).isBetween(1L, activeBytes / 2);
+    assertThat(initProducer(producer)).isCompletedWithValue(createIdentity(100, 1));
+    harness.advance(2_000);
+    assertThat(pool.getUsedBytes()).isEqualTo(activeBytes);
+    assertThat(listIds()).containsExactly(NAME);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void repeatsTheCommitOfAnIdleIdAndStartsItsNextTransaction(boolean failsOver) {
+    ProducerIdentity producer = beginTransaction();
+    ProducerIdentity next = endTransaction(producer, true).resultNow();
+    answerMarker(ErrorCode.NONE);
+    var description = describeTransaction();
+
+    waitUntilIdle(failsOver);
+
+    assertThat(describeTransaction()).isEqualTo(description);
+    assertThat(endTransaction(producer, true)).isCompletedWithValue(next);
+    assertThat(getError(addPartition(producer))).isEqualTo(ErrorCode.PRODUCER_FENCED);
+    assertThat(addPartition(next)).isCompleted();
+    harness.advance(TIMEOUT_MS + 1_000);
+    assertThat(describeState()).isEqualTo("PrepareAbort");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void repeatsTheInitializationOfAnIdleId(boolean failsOver) {
+    ProducerIdentity producer = initProducer(null).resultNow();
+    ProducerIdentity next = initProducer(producer).resultNow();
+
+    waitUntilIdle(failsOver);
+
+    assertThat(initProducer(producer)).isCompletedWithValue(next);
+  }
+
+  @Test
+  void refusesTheEmptyCommitOfAnIdleIdRetriablyOnlyOnce() {
+    ProducerIdentity producer = initProducer(null).resultNow();
+    waitUntilIdle(/* failsOver= */ false);
+
+    assertThat(getError(endTransaction(producer, true)))
+        .isEqualTo(ErrorCode.CONCURRENT_TRANSACTIONS);
+    assertThat(getError(endTransaction(producer, true))).isEqualTo(ErrorCode.INVALID_TXN_STATE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void expiresIdleIdsInTheOrderOfTheirLastUse(boolean failsOver) {
+    long dayMs = 86_400_000;
+    for (String name : List.of("first", "second", "third", "first")) {
+      assertThat(runOperation(shard -> shard.initProducer(name, TIMEOUT_MS, null))).isCompleted();
+      harness.advance(dayMs);
+    }
+    waitUntilIdle(failsOver);
+
+    harness.advance(3 * dayMs);
+    assertThat(listIds()).containsExactlyInAnyOrder("first", "second", "third");
+    harness.advance(dayMs);
+    assertThat(listIds()).containsExactlyInAnyOrder("first", "third");
+    harness.advance(dayMs);
+    assertThat(listIds()).containsExactly("first");
+    harness.advance(dayMs);
+    assertThat(listIds()).isEmpty();
+    assertThat(pool.getUsedBytes()).isZero();
+  }
+
   // Expected to fail: journal/bugs/transactions/T-686-flink-fills-transactional-ids.md
   @Test
   void admitsANewIdForEachCheckpointOfADay() {
@@ -552,10 +633,29 @@ class TransactionCoordinatorTest implements ClusterAccess {
     return runOperation(shard -> shard.endTransaction(NAME, sender, isCommit, true));
   }
 
-  private String describeState() {
-    return runOperation(shard -> CompletableFuture.completedFuture(shard.describeTransaction(NAME)))
+  private void waitUntilIdle(boolean failsOver) {
+    if (failsOver) {
+      failOver();
+    }
+    harness.advance(15_000);
+  }
+
+  private List<String> listIds() {
+    var filter = new TransactionFilter(new ListTransactionsRequestBuilder().build());
+    return runOperation(shard -> CompletableFuture.completedFuture(shard.listTransactions(filter)))
         .resultNow()
-        .transactionState();
+        .stream()
+        .map(ListTransactionsResponse.Transaction::transactionalId)
+        .toList();
+  }
+
+  private String describeState() {
+    return describeTransaction().transactionState();
+  }
+
+  private DescribeTransactionsResponse.Transaction describeTransaction() {
+    return runOperation(shard -> CompletableFuture.completedFuture(shard.describeTransaction(NAME)))
+        .resultNow();
   }
 
   private <T> CompletableFuture<T> runOperation(

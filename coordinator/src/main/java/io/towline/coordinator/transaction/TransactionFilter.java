@@ -36,11 +36,11 @@ public final class TransactionFilter {
   }
 
   /** Tests all filters except the pattern. */
-  boolean matches(TransactionalId id, long wallClockMs) {
-    return (stateNames.isEmpty() || stateNames.contains(id.state.displayName))
+  boolean matches(TransactionState state, long producerId, long durationMs) {
+    return (stateNames.isEmpty() || stateNames.contains(state.displayName))
         && (sortedProducerIds.length == 0
-            || Arrays.binarySearch(sortedProducerIds, id.producer.id()) >= 0)
-        && (minDurationMs < 0 || wallClockMs - id.startTimestamp > minDurationMs);
+            || Arrays.binarySearch(sortedProducerIds, producerId) >= 0)
+        && (minDurationMs < 0 || durationMs > minDurationMs);
   }
 
   /**

@@ -8,12 +8,15 @@ import io.towline.coordinator.record.RecordType;
 import io.towline.coordinator.record.TransactionKey;
 import io.towline.coordinator.shard.Shard;
 import io.towline.coordinator.shard.ShardContext;
+import io.towline.coordinator.transaction.IdleIds.IdleId;
 import io.towline.metadata.feature.Feature;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.transaction.DescribeTransactionsResponse;
 import io.towline.protocol.message.transaction.ListTransactionsResponse;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,12 +45,16 @@ public final class TransactionShard implements Shard {
    */
   private static final long MARKER_WAIT_MS = 500;
 
+  /** How long after its last change an id without a transaction moves to {@link IdleIds}. */
+  private static final long IDLE_DELAY_MS = 10_000;
+
   private static final int MAX_WAITER_COUNT = 1_000;
   private static final long PRODUCER_ID_RETRY_DELAY_MS = 1_000;
 
   private final ShardContext context;
   private final ClusterAccess cluster;
   private final Map<String, TransactionalId> ids = new LinkedHashMap<>();
+  private final IdleIds idleIds;
   private final Deque<Long> unusedProducerIds = new ArrayDeque<>();
 
   /**
@@ -57,6 +65,11 @@ public final class TransactionShard implements Shard {
   TransactionShard(ShardContext context, ClusterAccess cluster, LatestRecords records) {
     this.context = context;
     this.cluster = cluster;
+    idleIds = new IdleIds(context, this::deleteId);
+    var loadedIdleIds = new ArrayList<IdleId>();
+    long expirationMs = getExpirationMs();
+    long expiryClockMs = context.getExpiryClockMs(expirationMs);
+    long nowMs = context.getNowMs();
     records.forEach(
         RecordType.TRANSACTION,
         (key, value) -> {
@@ -65,12 +78,21 @@ public final class TransactionShard implements Shard {
                   key.transactionalId(),
                   new ProducerIdentity(value.producerId(), value.producerEpoch()));
           id.restoreValue(value);
+          if (id.state != TransactionState.ONGOING && !id.state.isPrepared()) {
+            loadedIdleIds.add(
+                id.toIdleId(
+                    nowMs + getRemainingMs(expiryClockMs - id.updateTimestamp, expirationMs)));
+            return;
+          }
+          ids.put(id.name, id);
           restartTimer(id);
           if (id.state.isPrepared()) {
             // The state of a read-only shard may lack the end of the log.
             context.runWhenWritable(() -> deliverMarkers(id));
           }
         });
+    loadedIdleIds.sort(Comparator.comparingLong(IdleId::expiryMs));
+    loadedIdleIds.forEach(idleIds::add);
   }
 
   /**
@@ -87,7 +109,7 @@ public final class TransactionShard implements Shard {
     }
     Supplier<CompletableFuture<ProducerIdentity>> retry =
         () -> initProducer(name, timeoutMs, sender);
-    TransactionalId id = ids.get(name);
+    TransactionalId id = findId(name);
     if (id == null) {
       if (unusedProducerIds.isEmpty()) {
         return retryWithProducerId(retry);
@@ -192,6 +214,8 @@ public final class TransactionShard implements Shard {
       if (bumpsEpoch && !id.hasRefusedEmptyCommit) {
         // The Java client can send EndTxn before the first records. It sends them before its retry.
         id.hasRefusedEmptyCommit = true;
+        activateId(id);
+        restartTimer(id);
         throw new ApiException(ErrorCode.CONCURRENT_TRANSACTIONS);
       }
       throw new ApiException(ErrorCode.INVALID_TXN_STATE);
@@ -214,17 +238,18 @@ public final class TransactionShard implements Shard {
 
   public List<ListTransactionsResponse.Transaction> listTransactions(TransactionFilter filter) {
     long wallClockMs = context.getWallClockMs();
-    return ids.values().stream()
-        .filter(id -> filter.matches(id, wallClockMs))
+    return Stream.concat(ids.values().stream().map(id -> id.toIdleId(0)), idleIds.streamIds())
+        .filter(
+            id -> filter.matches(id.state(), id.producerId(), wallClockMs - id.startTimestamp()))
         .map(id ->
             new ListTransactionsResponse.Transaction(
-                id.name, id.producer.id(), id.state.displayName))
+                id.name(), id.producerId(), id.state().displayName))
         .toList();
   }
 
   @Override
   public long estimateBytes() {
-    return ids.values().stream().mapToLong(id -> id.estimateBytes()).sum();
+    return ids.values().stream().mapToLong(id -> id.estimateBytes()).sum() + idleIds.getSizeBytes();
   }
 
   private static void validateName(String name) {
@@ -234,17 +259,45 @@ public final class TransactionShard implements Shard {
 
   private TransactionalId requireId(String name, ErrorCode absenceError) {
     validateName(name);
-    TransactionalId id = ids.get(name);
+    TransactionalId id = findId(name);
     if (id == null) {
       throw new ApiException(absenceError);
     }
     return id;
   }
 
-  private TransactionalId createId(String name, ProducerIdentity producer) {
-    var id = new TransactionalId(name, producer, context.getTimers(), this::handleTimer);
-    ids.put(name, id);
+  /** Returns a copy of an idle id, whose changes last only after {@link #activateId}. */
+  private @Nullable TransactionalId findId(String name) {
+    TransactionalId id = ids.get(name);
+    IdleId idle = id == null ? idleIds.find(name) : null;
+    if (idle != null) {
+      id = createId(name, new ProducerIdentity(idle.producerId(), idle.producerEpoch()));
+      id.restoreIdleId(idle);
+    }
     return id;
+  }
+
+  private TransactionalId createId(String name, ProducerIdentity producer) {
+    return new TransactionalId(name, producer, context.getTimers(), this::handleTimer);
+  }
+
+  private void activateId(TransactionalId id) {
+    if (ids.put(id.name, id) == null) {
+      idleIds.remove(id.name);
+    }
+  }
+
+  private void deleteId(String name) {
+    context.write(RecordType.TRANSACTION, new TransactionKey(name), null);
+    context.getHost().flushIfFull();
+  }
+
+  private long getExpirationMs() {
+    return context.getNumber(TransactionSettings.ID_EXPIRATION_MS);
+  }
+
+  private long getIdleDelayMs() {
+    return Math.min(IDLE_DELAY_MS, getExpirationMs());
   }
 
   private ProducerIdentity takeNewIdentity() {
@@ -307,6 +360,7 @@ public final class TransactionShard implements Shard {
   }
 
   private void writeState(TransactionalId id, TransactionState state, ProducerIdentity producer) {
+    activateId(id);
     // An open transaction keeps its deadline, which no step of a wall clock may change.
     boolean keepsTimer = id.state == TransactionState.ONGOING && state == TransactionState.ONGOING;
     id.previousProducerId = id.producer.id();
@@ -340,10 +394,7 @@ public final class TransactionShard implements Shard {
     } else if (id.state == TransactionState.ONGOING) {
       id.timer.restart(getRemainingMs(getTransactionAgeMs(id), id.timeoutMs));
     } else {
-      long expirationMs = context.getNumber(TransactionSettings.ID_EXPIRATION_MS);
-      id.timer.restart(
-          getRemainingMs(
-              context.getExpiryClockMs(expirationMs) - id.updateTimestamp, expirationMs));
+      id.timer.restart(getIdleDelayMs());
     }
   }
 
@@ -372,7 +423,7 @@ public final class TransactionShard implements Shard {
       resumeWaiters(id);
     } else if (id.state != TransactionState.ONGOING) {
       ids.remove(id.name);
-      context.write(RecordType.TRANSACTION, new TransactionKey(id.name), null);
+      idleIds.add(id.toIdleId(context.getNowMs() + getExpirationMs() - getIdleDelayMs()));
     } else if (id.producer.isExhausted() && unusedProducerIds.isEmpty()) {
       var _ = allocateProducerId();
       id.timer.restart(PRODUCER_ID_RETRY_DELAY_MS);

@@ -2,6 +2,7 @@ package io.towline.coordinator.transaction;
 
 import io.towline.coordinator.record.TransactionValue;
 import io.towline.coordinator.shard.Timers;
+import io.towline.coordinator.transaction.IdleIds.IdleId;
 import io.towline.protocol.ApiException;
 import io.towline.protocol.ErrorCode;
 import io.towline.protocol.message.transaction.DescribeTransactionsResponse;
@@ -42,7 +43,7 @@ final class TransactionalId {
   /** Once the transaction is prepared, the partitions that lack its marker. */
   final Set<NamedPartition> partitions = new LinkedHashSet<>();
 
-  /** Fires when the transaction times out, its markers are overdue, or the id expires. */
+  /** Fires when the transaction times out, its markers are overdue, or the id becomes idle. */
   final Timers.Timer timer;
 
   /** The operations that wait for the markers, in order of arrival. */
@@ -124,6 +125,32 @@ final class TransactionalId {
           .flatMap(topic -> NamedPartition.streamPartitions(topic.name(), topic.partitions()))
           .forEach(partitions::add);
     }
+  }
+
+  /** Leaves {@link #updateTimestamp} unset, since the next write replaces it. */
+  void restoreIdleId(IdleId idle) {
+    retryIdentity = idle.retryIdentity();
+    state = idle.state();
+    previousProducerId = idle.previousProducerId();
+    nextProducerId = idle.nextProducerId();
+    timeoutMs = idle.timeoutMs();
+    startTimestamp = idle.startTimestamp();
+    transactionVersion = idle.transactionVersion();
+  }
+
+  IdleId toIdleId(long expiryMs) {
+    return new IdleId(
+        name,
+        producer.id(),
+        producer.epoch(),
+        retryIdentity,
+        state,
+        previousProducerId,
+        nextProducerId,
+        timeoutMs,
+        startTimestamp,
+        transactionVersion,
+        expiryMs);
   }
 
   TransactionValue toValue() {
