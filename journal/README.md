@@ -256,6 +256,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Independent test of the last fixes of regressions](checks/last-fixes-of-regressions.md)
 - [Independent test of clients and connectors before 0.5.0](checks/clients-0.5.0.md)
 - [Independent test of swaps and rollbacks](checks/swap-0.4.0.md)
+- [Independent test of upgrades, rollbacks and recovery](checks/operations-0.5.0.md)
 - [Independent check of tiered storage](checks/tiered-0.4.0.md)
 
 ## Bugs
