@@ -39,7 +39,7 @@ No run below lost an `acks=all` record, except in topics that were created or de
 | Stock starts on a crashed broker before the checkpoint, then either kind starts | 2 starts | Stock exits; equal records |
 | The shell functions of the swap guide, after SIGTERM and SIGKILL | 6 replacements | None returned early or hung |
 | Swap and rollback of combined nodes with SASL_SSL, SCRAM, tokens, ACLs and rotated key stores, on 4.0.2 | 6 replacements, 6,891 records | Pass |
-| `safe-to-stop` just after another node's stop, kill, pause, reboot or disk loss | 27 faults, 16 approvals | The cluster was writable after each approved stop |
+| `safe-to-stop` just after another node's stop, kill, pause, reboot or disk loss | 27 faults, 15 approvals | The cluster was writable after each approved stop |
 | `broker remove` of a dead broker, while the active controller is killed | 1 run | Pass |
 | The tools of each release against the other's cluster, and wrong arguments | 24 and 41 commands | Right exit statuses, and no stack trace |
 
