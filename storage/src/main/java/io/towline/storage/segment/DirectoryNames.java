@@ -80,9 +80,12 @@ public final class DirectoryNames {
 
   /**
    * Renames the directory of a deleted log, without a sync. Only the new name permits its removal.
+   * It replaces a stray's suffix, because stock can parse only one.
    */
   public static Path renameToDeleted(Disk disk, Path directory) throws IOException {
-    Path deleted = findUnusedSibling(disk, directory, DELETED_SUFFIX);
+    String name =
+        directory.getFileName().toString().replaceFirst("\\.\\d+" + STRAY_SUFFIX + "$", "");
+    Path deleted = findUnusedSibling(disk, directory.resolveSibling(name), DELETED_SUFFIX);
     disk.rename(directory, deleted);
     return deleted;
   }

@@ -15,9 +15,12 @@ import io.towline.storage.wal.CommitWitness;
 import io.towline.storage.witness.WitnessLocation;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Decides whether stock may start on a data directory. The caller holds the directory's lock. */
 public final class DirectoryHandover {
@@ -26,6 +29,10 @@ public final class DirectoryHandover {
    * a directory whose name does not end in a partition number, and prints that name.
    */
   public static final String GUARD_NAME = "towline-wal-in-use.run-towline-checkpoint";
+
+  private static final Pattern STOCK_DIRECTORY_NAME =
+      Pattern.compile(".+-(\\d{1,10})(\\.[^.]+-(delete|future))?");
+  private static final String STOCK_INDEX_CACHE_NAME = "remote-log-index-cache";
 
   private DirectoryHandover() {}
 
@@ -117,6 +124,21 @@ public final class DirectoryHandover {
         .filter(log -> log.getOrigin() == LogOrigin.MISSING_SEGMENTS)
         .map(PartitionLog::getDirectory)
         .toList();
+  }
+
+  /** Returns the subdirectories at whose names stock exits, except strays, which operators move. */
+  public static List<Path> listUnparsableDirectories(Disk disk, Path directory) throws IOException {
+    var paths = new ArrayList<Path>();
+    for (Path path : disk.list(directory)) {
+      Matcher name = STOCK_DIRECTORY_NAME.matcher(path.getFileName().toString());
+      if (!(name.matches() && Long.parseLong(name.group(1)) <= Integer.MAX_VALUE)
+          && !DirectoryNames.isStray(path)
+          && !path.endsWith(STOCK_INDEX_CACHE_NAME)
+          && disk.isDirectory(path)) {
+        paths.add(path);
+      }
+    }
+    return paths;
   }
 
   /** Stock would restart the offsets of a log without a directory at 0. */
