@@ -103,6 +103,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 ### Storage
 
 - [Swapping brokers in place](decisions/storage/broker-swap.md)
+- [Dynamic configs at a rollback](decisions/storage/rollback-dynamic-configs.md)
 - [What the batch cache holds](decisions/storage/cache-ownership.md)
 - [One sync for many logs](decisions/storage/checkpoint-syncs.md)
 - [The keys of a compaction pass](decisions/storage/compaction-keys.md)

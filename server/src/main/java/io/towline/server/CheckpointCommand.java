@@ -46,7 +46,7 @@ import picocli.CommandLine.Parameters;
     description = {
       "Writes a crashed broker's write-ahead logs to its segments, so that stock Kafka can start on them.",
       "It also merges the segments at which stock's search by timestamp would end without a record.",
-      "On a broker or a controller, it fails if the node has data that the stock release cannot load."
+      "On a broker or a controller, it fails if the node has data or dynamic configs that the stock release cannot load."
     },
     footer = {"", "Example:", "  towline checkpoint /etc/kafka/broker.properties"})
 public final class CheckpointCommand implements Callable<Integer> {
@@ -78,10 +78,8 @@ public final class CheckpointCommand implements Callable<Integer> {
       runOptionalStep(
           "The feature levels that this controller has yet to fetch were not checked",
           () -> check.checkQuorumLog(config));
-      Map<Path, MetaProperties> identities =
-          config.get(NodeSettings.PROCESS_ROLES).contains(NodeSettings.Role.BROKER)
-              ? directories.getLogIdentities()
-              : Map.of();
+      boolean isBroker = config.get(NodeSettings.PROCESS_ROLES).contains(NodeSettings.Role.BROKER);
+      Map<Path, MetaProperties> identities = isBroker ? directories.getLogIdentities() : Map.of();
       for (Path path : List.copyOf(identities.keySet())) {
         if (DirectoryHandover.isOwnedByStock(LocalDisk.INSTANCE, path)) {
           identities.remove(path);
@@ -105,12 +103,23 @@ public final class CheckpointCommand implements Callable<Integer> {
                     .formatted(log.getTopic(), log.getPartition()),
                 () -> check.checkLog(log));
           }
+          runOptionalStep("Deleted logs were not removed", store::removeDeletedFiles);
           LogStores.releaseStore(store, store.getCleanShutdownEpoch().orElse(-1));
           DirectoryHandover.listIncompleteLogs(store.getLogs())
               .forEach(path ->
                   failures.add(
                       path + ": it lacks segments. Run Towline until that partition has a leader"));
         }
+      }
+      if (isBroker) {
+        for (Path path : NodeSettings.getLogDirectories(config)) {
+          runOptionalStep(
+              "The names in %s were not checked".formatted(path),
+              () -> check.checkDirectoryNames(path));
+        }
+        runOptionalStep(
+            "The quorum's latest dynamic broker configs were not checked",
+            () -> check.checkDynamicConfigs(config));
       }
     }
     if (!failures.isEmpty()) {

@@ -150,7 +150,7 @@ final class BrokerConfigChecks {
         .startsWith(NetworkSettings.MAX_CONNECTIONS.name());
   }
 
-  private static void checkCordonedDirectories(Config next) {
+  static void checkCordonedDirectories(Config next) {
     List<Path> directories = NodeSettings.getLogDirectories(next);
     List<String> cordoned = next.get(LifecycleSettings.CORDONED_LOG_DIRS);
     if (!cordoned.equals(List.of("*"))

@@ -1,10 +1,15 @@
 package io.towline.broker.admin;
 
+import io.towline.config.Config;
 import io.towline.config.NodeSettings;
+import io.towline.config.Setting;
 import io.towline.metadata.Broker;
 import io.towline.metadata.ConfigResource;
+import io.towline.metadata.Configs;
 import io.towline.metadata.MetadataImage;
 import io.towline.metadata.config.BrokerConfigs;
+import io.towline.metadata.config.NodeOverrides;
+import io.towline.metadata.feature.StockRelease;
 import io.towline.network.Client;
 import io.towline.network.Network;
 import io.towline.network.RequestSender;
@@ -16,18 +21,22 @@ import io.towline.protocol.extension.IncarnationIds;
 import io.towline.protocol.message.admin.AlterConfigsResult;
 import io.towline.protocol.message.admin.IncrementalAlterConfigsRequest;
 import io.towline.protocol.metadata.RegisteredEndpoint;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 
 /**
  * Has a stock broker validate a change of the cluster defaults, as it would if the client had sent
  * the request to it. Its rules depend on its properties file, such as that a thread pool at most
- * doubles, and it applies no later default while a stored one violates them.
+ * doubles, and it applies no later default while a stored one violates them. Before a rollback
+ * there is no such broker, so {@link StockValueRules} takes its place.
  */
-final class StockConfigCheck {
+public final class StockConfigCheck {
   private static final int TIMEOUT_MS = 10_000;
+  private static final String CLEANUP_POLICY = "log.cleanup.policy";
 
   private final Client client;
   private final String listenerName;
@@ -61,6 +70,71 @@ final class StockConfigCheck {
       change.configs().stream()
           .filter(operation -> !Objects.equals(operation.value(), stored.get(operation.name())))
           .forEach(StockConfigCheck::requireCheckedLocally);
+    }
+  }
+
+  /**
+   * Describes the dynamic values of {@code image} that a stock broker would reject at its start
+   * with the properties {@code file}.
+   *
+   * @param snapshot the broker's latest snapshot. Kafka 4.4 starts with its values, and then
+   *     changes them to those of {@code image}
+   */
+  public static List<String> listRejectedValues(
+      StockRelease release, Config file, MetadataImage snapshot, MetadataImage image) {
+    Configs loaded = (release == StockRelease.V4_4 ? snapshot : MetadataImage.EMPTY).configs();
+    Config initial = mergeValues(file, loaded, loaded);
+    if (!StockValueRules.listViolations(release, initial, initial).isEmpty()) {
+      initial = file;
+    }
+    Config target = mergeValues(file, image.configs(), image.configs());
+    // Stock applies the cluster defaults and the broker's own values in either order.
+    for (Config partial :
+        List.of(
+            mergeValues(file, image.configs(), loaded),
+            mergeValues(file, loaded, image.configs()))) {
+      boolean isApplied = StockValueRules.listViolations(release, initial, partial).isEmpty();
+      List<String> violations =
+          StockValueRules.listViolations(release, isApplied ? partial : initial, target);
+      if (!violations.isEmpty()) {
+        return violations;
+      }
+    }
+    // Kafka 4.4 drops only this value, and then deletes by the file's policy.
+    String policy = target.values().getOrDefault(CLEANUP_POLICY, "");
+    List<String> names = Setting.parseList(policy);
+    return release == StockRelease.V4_4
+            && Set.copyOf(names).size() < names.size()
+            && !policy.equals(file.values().get(CLEANUP_POLICY))
+        ? List.of("%s=%s (expected no duplicate)".formatted(CLEANUP_POLICY, policy))
+        : List.of();
+  }
+
+  /** Omits each value that is invalid by itself, as stock does. */
+  private static Config mergeValues(Config file, Configs clusterSource, Configs nodeSource) {
+    var overrides =
+        new NodeOverrides(
+            file,
+            clusterSource.get(ConfigResource.CLUSTER_DEFAULT),
+            nodeSource.get(ConfigResource.ofBroker(file.get(NodeSettings.NODE_ID))));
+    var values =
+        new HashMap<>(
+            overrides
+                .resolveConfig(key ->
+                    BrokerConfigs.findDynamicType(key) != null
+                        && !BrokerConfigs.isSecurityKey(key)
+                        && !IgnoredDynamicKeys.isStaticListenerKey(key))
+                .values());
+    values.entrySet().removeIf(entry -> !isValid(entry.getKey(), entry.getValue()));
+    return file.withOverrides(values);
+  }
+
+  private static boolean isValid(String key, String value) {
+    try {
+      BrokerConfigs.validateResolvedValue(MetadataImage.EMPTY, key, value);
+      return true;
+    } catch (ApiException _) {
+      return false;
     }
   }
 

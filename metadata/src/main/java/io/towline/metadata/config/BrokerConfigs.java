@@ -273,7 +273,7 @@ public final class BrokerConfigs {
   }
 
   /** Like {@link #validateValue}, but a reference in {@code text} is only text. */
-  static void validateResolvedValue(MetadataView metadata, String name, String text) {
+  public static void validateResolvedValue(MetadataView metadata, String name, String text) {
     Setting<?> setting = DEFAULT_SETTINGS.get(name);
     try {
       var _ =

@@ -1,5 +1,6 @@
 package io.towline.server.inspect;
 
+import io.towline.broker.admin.StockConfigCheck;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings;
 import io.towline.coordinator.record.RecordType;
@@ -13,10 +14,13 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordCursor;
 import io.towline.server.client.QuorumClient;
 import io.towline.server.exit.CommandException;
+import io.towline.storage.disk.LocalDisk;
 import io.towline.storage.log.BatchCursor;
 import io.towline.storage.log.PartitionLog;
+import io.towline.storage.stock.DirectoryHandover;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -58,6 +62,48 @@ public final class RollbackCheck {
         var stored = new StoredMetadata(NodeSettings.getMetadataDirectory(config));
         checkReplayedLevels(stored.listFetchedFeatures(quorum));
       }
+    }
+  }
+
+  /**
+   * Checks a broker's dynamic configs. Call it after {@link #checkMetadata}. If the quorum cannot
+   * be read, it checks the broker's copy, and then throws.
+   */
+  public void checkDynamicConfigs(Config config) throws IOException {
+    var stored = new StoredMetadata(NodeSettings.getMetadataDirectory(config));
+    MetadataImage image = null;
+    try {
+      if (!config.get(NodeSettings.PROCESS_ROLES).contains(NodeSettings.Role.CONTROLLER)
+          || ConversionCheck.hasRedundantVoters(config)) {
+        try (QuorumClient quorum = ConversionCheck.openQuorum(config, null)) {
+          image = stored.fetchImage(quorum);
+        }
+      }
+    } finally {
+      checkDynamicConfigs(
+          config, stored.loadSnapshot(), image == null ? stored.replayUntilDamage() : image);
+    }
+  }
+
+  private void checkDynamicConfigs(Config config, MetadataImage snapshot, MetadataImage image) {
+    for (StockRelease release : releases) {
+      List<String> values = StockConfigCheck.listRejectedValues(release, config, snapshot, image);
+      if (!values.isEmpty()) {
+        failures.add(
+            "Kafka %s would ignore dynamic broker configs, and could delete records, because of %s. Set expected values with kafka-configs, as the cluster default and for broker %d if it has its own"
+                .formatted(release, String.join(", ", values), config.get(NodeSettings.NODE_ID)));
+        return;
+      }
+    }
+  }
+
+  /** Checks the names in a broker's log directory, which must be released. */
+  public void checkDirectoryNames(Path logDirectory) throws IOException {
+    for (Path path :
+        DirectoryHandover.listUnparsableDirectories(LocalDisk.INSTANCE, logDirectory)) {
+      failures.add(
+          "Kafka would exit at %s, which is not named after a partition. Move it out of log.dirs"
+              .formatted(path));
     }
   }
 

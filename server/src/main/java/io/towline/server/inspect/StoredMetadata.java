@@ -129,20 +129,31 @@ public final class StoredMetadata {
    * quorum}.
    */
   Set<Features> listFetchedFeatures(QuorumClient quorum) throws IOException {
+    var states = new HashSet<Features>();
+    replayFetched(quorum, states);
+    return states;
+  }
+
+  /** Returns the state after the node has caught up with {@code quorum}. */
+  MetadataImage fetchImage(QuorumClient quorum) throws IOException {
+    return replayFetched(quorum, new HashSet<>()).getImage();
+  }
+
+  private ImageReader replayFetched(QuorumClient quorum, Set<Features> states) throws IOException {
     try {
-      return listFetchedFeatures(quorum, Long.MAX_VALUE);
+      return replayFetched(quorum, Long.MAX_VALUE, states);
     } catch (RemoteLogReader.DivergenceException e) {
       // The end of the log is uncommitted, but a snapshot never is.
-      return listFetchedFeatures(quorum, 0);
+      states.clear();
+      return replayFetched(quorum, 0, states);
     }
   }
 
-  private Set<Features> listFetchedFeatures(QuorumClient quorum, long maxStoredOffset)
+  private ImageReader replayFetched(QuorumClient quorum, long maxStoredOffset, Set<Features> states)
       throws IOException {
-    var states = new HashSet<Features>();
     ImageReader reader = replayLatest(_ -> {}, maxStoredOffset, states::add);
     new RemoteLogReader(quorum, reader, reader.getPosition()).readToHighWatermark();
-    return states;
+    return reader;
   }
 
   private ImageReader replayLatest(
