@@ -9,6 +9,7 @@
 - **Cost:** After a change of every host name, each partition waits for a comparison of all its replicas. The command replays each compared
   directory.
 - **Second fix:** `--execute` needs `--compare`, or the operator's statement `--trust-clock` (`QuorumRecoveryTest`). A script of 0.4.0 without either must add one.
+  An independent test of operations read that a directory without a metadata log satisfied this. Such a directory no longer counts, at no cost.
 - **No fix without a comparison:** The command's inputs are then the backup and the clock. A second restore whose clock shows t has the same
   inputs as a first one at t, so it chooses the same values. Any bound that held for it would not hold for a third.
 - **Expected to fail:** `KnownRecoveryBugsTest`.

@@ -123,6 +123,12 @@ class QuorumRecoveryTest {
       survivor.kill();
       assertThat(recover(survivor, "--execute").output())
           .contains("Nothing was changed", "Add --compare", "--trust-clock");
+      Path emptyDirectory = Files.createDirectory(directory.resolve("without-log"));
+      Files.copy(
+          reformatted.getDataDirectory().resolve("meta.properties"),
+          emptyDirectory.resolve("meta.properties"));
+      assertThat(recover(survivor, "--execute", "--compare", emptyDirectory.toString()).output())
+          .contains("Nothing was changed", "that has a metadata log");
       recover(survivor, "--execute", "--trust-clock").requireSuccess();
       survivor.start();
       cluster.getNode(101).start();

@@ -133,9 +133,9 @@ public final class RecoverCommand implements Callable<Integer> {
               .formatted(config.localId()));
     }
     // A backup has no trace of an earlier recovery, whose epochs only the clock would then exceed.
-    if (otherDirectories.isEmpty() && !isClockTrusted) {
+    if (copies.stream().skip(1).allMatch(copy -> copy.getEndOffset() == 0) && !isClockTrusted) {
       throw new ConfigException(
-          "Nothing was changed: without another directory, epochs and producer ids can repeat those of an earlier recovery. Add --compare with the metadata directory of a stopped broker, or check the system clock and add --trust-clock.");
+          "Nothing was changed: without another directory that has a metadata log, epochs and producer ids can repeat those of an earlier recovery. Add --compare with the metadata directory of a stopped broker, or check the system clock and add --trust-clock.");
     }
     MetadataImage image = replayCopy(copies.getFirst());
     var records = new RecoveryRecords(image, Instant.now());
