@@ -244,6 +244,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Independent test of the limits before release 0.5.0](checks/limits-0.5.0.md)
 - [Independent test of the speed changes under faults](checks/speed-changes.md)
 - [Promise check after the scale changes](checks/promise-check-after-scale-changes.md)
+- [Promise check of release 0.5.0](checks/promise-check-0.5.0.md)
 - [Independent test of operations, older clients and connectors](checks/operations-and-connectors.md)
 - [Independent test of the balancer, snapshot and status page fixes](checks/balancer-and-status-page-fixes.md)
 - [Independent test of the large-batch and deadline fixes](checks/large-batch-and-deadline-fixes.md)
