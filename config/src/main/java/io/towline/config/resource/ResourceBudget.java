@@ -20,9 +20,13 @@ public final class ResourceBudget {
   /** An idle connection holds 2 KiB of heap, and several times that with TLS. */
   private static final int HEAP_BYTES_PER_CONNECTION = 24 << 10;
 
+  /** A TLS handshake in progress holds about twice as much as an idle TLS connection. */
+  private static final int HEAP_BYTES_PER_HANDSHAKE = 256 << 10;
+
   private final Map<MemoryOwner, MemoryPool> pools = new EnumMap<>(MemoryOwner.class);
   private final int sharedDescriptorCount;
   private final long maxConnectionCount;
+  private final int maxHandshakeCount;
   private volatile int segmentDescriptorCount;
 
   public ResourceBudget(long heapBytes, long directBytes, int descriptorCount) {
@@ -30,6 +34,7 @@ public final class ResourceBudget {
       pools.put(owner, new MemoryPool(owner.computeLimitBytes(heapBytes, directBytes)));
     }
     maxConnectionCount = heapBytes / HEAP_BYTES_PER_CONNECTION;
+    maxHandshakeCount = Math.clamp(heapBytes / HEAP_BYTES_PER_HANDSHAKE, 1, Integer.MAX_VALUE);
     sharedDescriptorCount = descriptorCount - Math.min(descriptorCount / 2, MAX_FIXED_DESCRIPTORS);
   }
 
@@ -70,6 +75,11 @@ public final class ResourceBudget {
   /** Returns the number of descriptors that only connections between nodes may use. */
   public int getPeerDescriptorCount() {
     return Math.min(sharedDescriptorCount / 8, MAX_PEER_DESCRIPTORS);
+  }
+
+  /** Returns the number of TLS handshakes that one listener may have in progress. */
+  public int getMaxHandshakeCount() {
+    return maxHandshakeCount;
   }
 
   /** Returns the number of descriptors that remain for accepted connections and fit the heap. */

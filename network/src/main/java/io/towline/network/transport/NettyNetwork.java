@@ -60,7 +60,7 @@ public final class NettyNetwork implements Network {
 
   private final Config config;
   private final Listeners listeners;
-  private final ResourceBudget resources = ResourceBudget.createForProcess();
+  private final ResourceBudget resources;
   private final SocketOptions options;
   private final NetworkSecurity security;
   private final BiFunction<String, Integer, EventLoopGroup> loopFactory;
@@ -92,11 +92,20 @@ public final class NettyNetwork implements Network {
    * Takes its event loops from {@code loopFactory}, by name and thread count, and stops them when
    * it closes.
    */
-  @SuppressWarnings("FutureReturnValueIgnored") // The periodic task ends with its event loop.
   public NettyNetwork(
       Config config,
       CredentialStore credentials,
       BiFunction<String, Integer, EventLoopGroup> loopFactory) {
+    this(config, credentials, loopFactory, ResourceBudget.createForProcess());
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The periodic task ends with its event loop.
+  NettyNetwork(
+      Config config,
+      CredentialStore credentials,
+      BiFunction<String, Integer, EventLoopGroup> loopFactory,
+      ResourceBudget resources) {
+    this.resources = resources;
     this.loopFactory = loopFactory;
     this.config = config;
     latestConfig = config;
@@ -165,7 +174,7 @@ public final class NettyNetwork implements Network {
     return group;
   }
 
-  private static EventLoopGroup startEventLoops(String name, int threadCount) {
+  static EventLoopGroup startEventLoops(String name, int threadCount) {
     var index = new AtomicInteger();
     ThreadFactory threads =
         task -> new FastThreadLocalThread(task, name + "-" + index.getAndIncrement());

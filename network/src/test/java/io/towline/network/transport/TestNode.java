@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.towline.config.Config;
 import io.towline.config.NodeSettings.Role;
+import io.towline.config.resource.ResourceBudget;
 import io.towline.network.Authorizer;
 import io.towline.network.ConnectionException;
 import io.towline.network.Exchange;
@@ -46,7 +47,17 @@ final class TestNode implements AutoCloseable {
   }
 
   TestNode(Map<String, String> overrides, CredentialStore credentials, Authorizer authorizer) {
-    network = new NettyNetwork(createConfig(overrides), credentials);
+    this(overrides, credentials, authorizer, ResourceBudget.createForProcess());
+  }
+
+  TestNode(
+      Map<String, String> overrides,
+      CredentialStore credentials,
+      Authorizer authorizer,
+      ResourceBudget resources) {
+    network =
+        new NettyNetwork(
+            createConfig(overrides), credentials, NettyNetwork::startEventLoops, resources);
     server = network.createServer(Role.CONTROLLER, authorizer);
     server.register(
         ApiVersionsRequest.class,

@@ -13,6 +13,7 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import io.towline.config.Config;
 import io.towline.config.NodeSettings.Role;
@@ -57,6 +58,7 @@ public final class NettyServer implements Server {
   private final NetworkCounters counters;
   private final ConnectionLimits limits;
   private final ConnectionSlots slots;
+  private final int maxHandshakeCount;
   private final List<ListenerContext> listeners;
   private final @Nullable Route<?, ?>[] routes = new Route<?, ?>[ApiKey.ID_LIMIT];
   private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
@@ -75,6 +77,7 @@ public final class NettyServer implements Server {
     String peerListenerName = network.listeners().getOutboundName(role);
     limits = new ConnectionLimits(config, endpoints, peerListenerName);
     slots = resources.traffic().slots();
+    maxHandshakeCount = network.resources().getMaxHandshakeCount();
     listeners =
         endpoints.stream()
             .map(endpoint ->
@@ -158,6 +161,7 @@ public final class NettyServer implements Server {
 
   private void bind(ListenerContext listener) {
     Endpoint endpoint = listener.endpoint();
+    var handshakes = new HandshakeQueue(maxHandshakeCount);
     ChannelFuture bound =
         new ServerBootstrap()
             .group(
@@ -173,7 +177,7 @@ public final class NettyServer implements Server {
                 new ChannelInitializer<EpollSocketChannel>() {
                   @Override
                   protected void initChannel(EpollSocketChannel channel) {
-                    accept(channel, listener);
+                    accept(channel, listener, handshakes);
                   }
                 })
             .bind(
@@ -194,7 +198,7 @@ public final class NettyServer implements Server {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Nothing follows the closing of a socket.
-  private void accept(EpollSocketChannel channel, ListenerContext listener) {
+  private void accept(EpollSocketChannel channel, ListenerContext listener, HandshakeQueue handshakes) {
     String name = listener.endpoint().listenerName();
     InetAddress address = channel.remoteAddress().getAddress();
     int throttleMs = connectionThrottle.chargeConnection(address, limits.isExempt(name));
@@ -221,13 +225,16 @@ public final class NettyServer implements Server {
           counters.addConnections(name, -1);
         });
     TlsContext tls = listener.security().tls();
-    listener
-        .options()
-        .configure(
-            channel,
-            tls == null ? null : tls.createServerHandler(channel.alloc(), blockingExecutor));
+    var tasks = new HandshakeGate.TaskCounter(blockingExecutor);
+    SslHandler tlsHandler = tls == null ? null : tls.createServerHandler(channel.alloc(), tasks);
+    listener.options().configure(channel, tlsHandler);
     var connection = new ServerConnection(channel, listener);
     channel.pipeline().addLast(connection);
+    if (tlsHandler != null) {
+      channel
+          .pipeline()
+          .addFirst(new HandshakeGate(handshakes, connection, tlsHandler.handshakeFuture(), tasks));
+    }
     if (throttleMs > 0) {
       connection.throttle(throttleMs);
     }
