@@ -23,9 +23,6 @@ final class LocalFile implements DiskFile {
   /** Below this size, the further device round trip costs more than the page cache. */
   private static final int MIN_DIRECT_BYTES = 128 << 10;
 
-  private static final ThreadLocal<ByteBuffer> GATHER_BUFFER =
-      ThreadLocal.withInitial(() -> DirectIo.allocateBuffer(MAX_TRANSFER_BYTES));
-
   private final Path path;
   private final FileChannel channel;
   private volatile boolean supportsDirectIo = true;
@@ -71,7 +68,9 @@ final class LocalFile implements DiskFile {
   /** Gathers the sources, since the page cache takes large writes at a lower cost per byte. */
   @Override
   public void write(List<ByteBuffer> sources, long position) throws IOException {
-    writeGathered(GATHER_BUFFER.get().clear(), sources, position, null);
+    try (var buffer = TransferBuffer.acquire()) {
+      writeGathered(buffer.clear(), sources, position, null);
+    }
   }
 
   /**
@@ -86,9 +85,10 @@ final class LocalFile implements DiskFile {
       sizeBytes += source.remaining();
     }
     // A second descriptor for each open segment would halve the number that the limit allows.
-    try (FileChannel direct = sizeBytes < MIN_DIRECT_BYTES ? null : tryOpenDirect(WRITE)) {
+    try (FileChannel direct = sizeBytes < MIN_DIRECT_BYTES ? null : tryOpenDirect(WRITE);
+        var buffer = TransferBuffer.acquire()) {
       int prefixBytes = direct == null ? 0 : (int) (position % BLOCK_BYTES);
-      ByteBuffer gathered = GATHER_BUFFER.get().clear();
+      ByteBuffer gathered = buffer.clear();
       read(gathered.limit(prefixBytes), position - prefixBytes);
       writeGathered(gathered.limit(gathered.capacity()), sources, position - prefixBytes, direct);
     }
@@ -97,16 +97,14 @@ final class LocalFile implements DiskFile {
   /** A read through the page cache would also start a readahead, of megabytes on some devices. */
   @Override
   public void readUncached(ByteBuffer target, long position) throws IOException {
-    try (FileChannel direct = isCached(position, target.remaining()) ? null : tryOpenDirect(READ)) {
+    try (FileChannel direct = isCached(position, target.remaining()) ? null : tryOpenDirect(READ);
+        var buffer = TransferBuffer.acquire()) {
       long next = position;
       while (direct != null && target.hasRemaining()) {
         int skippedBytes = (int) (next % BLOCK_BYTES);
-        int count = Math.min(target.remaining(), MAX_TRANSFER_BYTES - skippedBytes);
+        int count = Math.min(target.remaining(), TransferBuffer.SIZE_BYTES - skippedBytes);
         ByteBuffer blocks =
-            GATHER_BUFFER
-                .get()
-                .clear()
-                .limit(Math.ceilDiv(skippedBytes + count, BLOCK_BYTES) * BLOCK_BYTES);
+            buffer.clear().limit(Math.ceilDiv(skippedBytes + count, BLOCK_BYTES) * BLOCK_BYTES);
         if (tryReadDirect(direct, blocks, next - skippedBytes) < skippedBytes + count) {
           break;
         }

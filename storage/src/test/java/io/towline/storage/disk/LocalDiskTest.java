@@ -7,11 +7,14 @@ import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.lang.management.BufferPoolMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -57,6 +60,32 @@ class LocalDiskTest {
       assertThatThrownBy(volume::sync).hasMessageStartingWith("fsync of");
       assertThatThrownBy(volume::sync).hasMessageContaining("has failed");
     }
+  }
+
+  @Test
+  void keepsNoDirectMemoryForEachThreadThatHasWritten() throws Exception {
+    int threadCount = 128;
+    try (DiskFile file = disk.openForWrite(directory.resolve("file"));
+        var threads = Executors.newFixedThreadPool(threadCount)) {
+      long initialBytes = getDirectBytes();
+      // The pool starts a thread for each of its first tasks.
+      for (int index = 0; index < threadCount; index++) {
+        threads
+            .submit(() -> {
+              file.write(List.of(ByteBuffer.allocate(1)), 0);
+              return null;
+            })
+            .get();
+      }
+      assertThat(getDirectBytes() - initialBytes).isLessThan(32 << 20);
+    }
+  }
+
+  private static long getDirectBytes() {
+    return ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream()
+        .filter(pool -> pool.getName().equals("direct"))
+        .mapToLong(BufferPoolMXBean::getMemoryUsed)
+        .sum();
   }
 
   /** The sizes lie around a block, the least size of a direct write, and the gather buffer. */
