@@ -44,4 +44,11 @@ class ResourceBudgetTest {
     assertThat(budget.getPeerDescriptorCount()).isEqualTo(432);
     assertThat(budget.getClientDescriptorCount()).isEqualTo(4096 - 640 - 864 - 432);
   }
+
+  @Test
+  void boundsHandshakesFarBelowConnections() {
+    var budget = new ResourceBudget(4L << 30, 4L << 30, 1 << 20);
+    assertThat(budget.getClientDescriptorCount()).isGreaterThan(50_000);
+    assertThat(budget.getMaxHandshakeCount()).isEqualTo(16_384);
+  }
 }
