@@ -28,15 +28,22 @@ final class HandshakeLimitTest {
 
   HandshakeLimitTest() throws Exception {
     X509Bundle identity =
-        new CertificateBuilder().subject("CN=node").setIsCertificateAuthority(true).buildSelfSigned();
+        new CertificateBuilder()
+            .subject("CN=node")
+            .setIsCertificateAuthority(true)
+            .buildSelfSigned();
     context.init(null, new TrustManager[] {identity.toTrustManager()}, null);
     node =
         new TestNode(
                 Map.of(
-                    "listener.security.protocol.map", "CONTROLLER:SSL",
-                    "ssl.keystore.type", "PEM",
-                    "ssl.keystore.key", identity.getPrivateKeyPEM(),
-                    "ssl.keystore.certificate.chain", identity.getCertificatePathPEM()),
+                    "listener.security.protocol.map",
+                    "CONTROLLER:SSL",
+                    "ssl.keystore.type",
+                    "PEM",
+                    "ssl.keystore.key",
+                    identity.getPrivateKeyPEM(),
+                    "ssl.keystore.certificate.chain",
+                    identity.getCertificatePathPEM()),
                 CredentialStore.EMPTY,
                 Authorizer.DISABLED,
                 new ResourceBudget(HEAP_BYTES, HEAP_BYTES, 4096))

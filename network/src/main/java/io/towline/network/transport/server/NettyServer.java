@@ -198,7 +198,8 @@ public final class NettyServer implements Server {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Nothing follows the closing of a socket.
-  private void accept(EpollSocketChannel channel, ListenerContext listener, HandshakeQueue handshakes) {
+  private void accept(
+      EpollSocketChannel channel, ListenerContext listener, HandshakeQueue handshakes) {
     String name = listener.endpoint().listenerName();
     InetAddress address = channel.remoteAddress().getAddress();
     int throttleMs = connectionThrottle.chargeConnection(address, limits.isExempt(name));

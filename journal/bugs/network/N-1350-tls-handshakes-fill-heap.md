@@ -1,0 +1,10 @@
+# N-1350: TLS clients within the connection limit end a broker
+
+- **Found by:** an [independent test of the limits](../../checks/limits-0.5.0.md). 0.4.0 has it.
+- **Symptom:** a broker of 256 MiB with 11,000 replicas exits with an OutOfMemoryError when 10,500 TLS clients connect at once (3 of 3 runs).
+- **Cause:** nothing bounded the handshakes in progress, which hold twice as much as idle connections. All advanced together, so few completed.
+- **Fix:** [a bound for each listener](../../decisions/platform/tls-handshake-loops.md#a-bound-on-handshakes-in-progress), of one per 256 KiB of heap. In two reruns all clients were served within 30 s, with 176 MiB live.
+  14,000 clients, beyond the connection limit, ended nothing either (199 MiB live). Another run, short of CPU and with more traffic, also had no exit, but served only a sixth of the clients in 40 s.
+- **Cost:** while handshakes wait, a healthy client that pauses for over a second can be closed, and reconnects. The first rerun had 1,400 such closes, since four processes ran all clients.
+- **Remaining:** established connections are in no share. At their bound, TLS ones take three eighths of the heap, which the shares also count on. A renegotiation takes no permit.
+- **Test:** `HandshakeLimitTest`, `HandshakeQueueTest`.
