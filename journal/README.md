@@ -256,6 +256,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Independent test of the refused-retry check and four fixes](checks/refused-retry-check-review.md)
 - [Independent test of the redirect of producers, full volumes and three smaller fixes](checks/redirect-and-full-volume-retest.md)
 - [Independent test of the last fixes of regressions](checks/last-fixes-of-regressions.md)
+- [Independent test of the order of repairs, and of failures during the registration](checks/repair-order-and-registration-fixes.md)
 - [Independent test of clients and connectors before 0.5.0](checks/clients-0.5.0.md)
 - [Independent test of swaps and rollbacks](checks/swap-0.4.0.md)
 - [Independent test of upgrades, rollbacks and recovery](checks/operations-0.5.0.md)
