@@ -237,6 +237,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Independent test of the eviction of aborts and the fixes of groups](checks/streams-share-and-eviction-fixes.md)
 - [Independent test of the compaction of evicted aborts, and of two memory fixes](checks/compaction-and-memory-retest.md)
 - [Independent test of the fixes of request order and rollbacks](checks/order-and-rollback-fixes.md)
+- [Independent test of the rollback check of dynamic configs and directories](checks/rollback-check-fixes.md)
 - [Independent test of listing delegation, share log epochs and abandoned changes](checks/listing-delegation-and-share-epochs.md)
 - [Independent test of the corrections to the first fixes](checks/second-fixes.md)
 - [Independent test of the fixes of repairs, deletions and start-up](checks/repair-and-deletion-fixes.md)
