@@ -24,4 +24,4 @@ Clients get no such credit, since many slow readers could otherwise hold their s
 With only that pool, a follower of 256 MiB exited with OutOfMemoryError when six leaders each sent it a stored batch of 50 MB over 2 Gbit/s. Three leaders did not end it.
 `LargeResponseGate` now stops reading a response above 12 MiB while others fill a quarter of the heap, and the same follower catches up. Each was run once.
 A single response may exceed that quarter. Its pool is not the sender's, since two brokers could then each hold what the other waits for.
-A paused response delays its leader's other partitions, for up to a request timeout if the admitted response stalls. [R-1321](../../bugs/replication/R-1321-catch-up-exhausts-heap.md) lowered the threshold to 2 MiB. Smaller responses are still not counted.
+A paused response delays its leader's other partitions, for up to a request timeout if the admitted response stalls. [R-1321](../../bugs/replication/R-1321-catch-up-exhausts-heap.md) added a separate pool for a catch-up's responses of 2 to 12 MiB. Other smaller responses are still not counted.

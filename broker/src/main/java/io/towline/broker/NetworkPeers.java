@@ -21,10 +21,25 @@ final class NetworkPeers implements Peers {
   private final Client client;
   private final Map<Integer, EventLoopScheduler> schedulers = new ConcurrentHashMap<>();
 
-  NetworkPeers(Network network, EventLoopGroup eventLoops, int brokerId) {
+  private NetworkPeers(Network network, EventLoopGroup eventLoops, Client client) {
     this.network = network;
     this.eventLoops = eventLoops;
-    client = network.createClient(NodeSettings.Role.BROKER, ClientIds.formatBroker(brokerId));
+    this.client = client;
+  }
+
+  static NetworkPeers createForSessions(Network network, int brokerId) {
+    return new NetworkPeers(network, network.clusterEventLoops(), createClient(network, brokerId));
+  }
+
+  static NetworkPeers createForCatchUp(Network network, int brokerId) {
+    return new NetworkPeers(
+        network,
+        network.createEventLoops("catch-up", 1),
+        createClient(network, brokerId).withBoundedResponses());
+  }
+
+  private static Client createClient(Network network, int brokerId) {
+    return network.createClient(NodeSettings.Role.BROKER, ClientIds.formatBroker(brokerId));
   }
 
   @Override

@@ -27,4 +27,10 @@ public interface Client {
    * in the highest version that the caller accepts.
    */
   Client withUnadvertisedApis(Set<ApiKey> apis);
+
+  /**
+   * Returns a client whose senders also pause ordinary responses while others of that client fill
+   * their share of the heap. It is for bulk transfers, which can wait for a stalled peer.
+   */
+  Client withBoundedResponses();
 }

@@ -15,6 +15,7 @@ import io.towline.network.tls.TlsContext;
 import io.towline.network.transport.channel.SocketOptions;
 import io.towline.network.transport.client.Dialer;
 import io.towline.network.transport.client.NettyClient;
+import io.towline.network.transport.client.ResponsePools;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -53,7 +54,7 @@ public final class ClientNetwork implements AutoCloseable {
         eventLoops,
         new Dialer(blockingExecutor),
         options,
-        new MemoryPool(Long.MAX_VALUE),
+        new ResponsePools(new MemoryPool(Long.MAX_VALUE)),
         tls,
         sasl,
         Set.of());

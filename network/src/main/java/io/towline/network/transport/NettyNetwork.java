@@ -29,6 +29,7 @@ import io.towline.network.tls.TlsSettings;
 import io.towline.network.transport.channel.SocketOptions;
 import io.towline.network.transport.client.Dialer;
 import io.towline.network.transport.client.NettyClient;
+import io.towline.network.transport.client.ResponsePools;
 import io.towline.network.transport.memory.ConnectionSlots;
 import io.towline.network.transport.memory.TrafficMemory;
 import io.towline.network.transport.server.ConnectionLimits;
@@ -215,7 +216,7 @@ public final class NettyNetwork implements Network {
         eventLoops,
         new Dialer(blockingExecutor),
         options,
-        largeResponses,
+        new ResponsePools(largeResponses),
         tls,
         sasl,
         Set.of());

@@ -265,7 +265,7 @@ final class SenderTest {
             base.eventLoops(),
             new Dialer(base.dialer().blockingExecutor(), resolver),
             base.options(),
-            base.largeResponses(),
+            base.responsePools(),
             null,
             null,
             Set.of())

@@ -105,6 +105,11 @@ class PeerConnectionsTest {
   /** Records the life cycle of its senders, which all get {@link #response}. */
   private final class RecordingClient implements Client {
     @Override
+    public Client withBoundedResponses() {
+      return this;
+    }
+
+    @Override
     public Client withUnadvertisedApis(Set<ApiKey> apis) {
       return this;
     }

@@ -314,7 +314,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     output = new FrameWriter(socket, tls != null);
     gate =
         new LargeResponseGate(
-            client.largeResponses(), socket, () -> restartTimeout(System.nanoTime()));
+            client.responsePools(), socket, () -> restartTimeout(System.nanoTime()));
     client
         .options()
         .configure(

@@ -8,41 +8,40 @@ import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pauses one connection's input while the large responses that others are receiving fill the pool.
+ * Pauses one connection's input while the large responses that others are receiving fill its pool.
  * A single response may exceed it. All state belongs to the connection's event loop. See
  * journal/decisions/replication/large-batches.md.
  */
 final class LargeResponseGate {
-  /** Above a default batch and a response of the metadata log, so that neither waits. */
-  static final int MAX_UNCOUNTED_BYTES = 2 << 20;
-
   private static final int RETRY_INTERVAL_MS = 10;
 
-  private final MemoryPool pool;
+  private final ResponsePools pools;
   private final Channel channel;
   private final Runnable waitListener;
+  private @Nullable MemoryPool reservedPool;
   private long reservedBytes;
   private @Nullable Future<?> retry;
 
   /** {@code waitListener} runs periodically while the input is paused. */
-  LargeResponseGate(MemoryPool pool, Channel channel, Runnable waitListener) {
-    this.pool = pool;
+  LargeResponseGate(ResponsePools pools, Channel channel, Runnable waitListener) {
+    this.pools = pools;
     this.channel = channel;
     this.waitListener = waitListener;
   }
 
   /** Call it after each read that leaves a frame of {@code frameBytes} incomplete. */
   void admitFrame(int frameBytes) {
-    if (frameBytes > MAX_UNCOUNTED_BYTES && reservedBytes == 0 && retry == null) {
-      reserveOrPause(Math.min(frameBytes, pool.getLimitBytes()));
+    MemoryPool pool = pools.findPool(frameBytes);
+    if (pool != null && reservedPool == null && retry == null) {
+      reserveOrPause(pool, Math.min(frameBytes, pool.getLimitBytes()));
     }
   }
 
   /** Call it once the frame is handled, or the connection has failed. */
   void releaseFrame() {
-    if (reservedBytes > 0) {
-      pool.release(reservedBytes);
-      reservedBytes = 0;
+    if (reservedPool != null) {
+      reservedPool.release(reservedBytes);
+      reservedPool = null;
     }
     if (retry != null) {
       retry.cancel(false);
@@ -51,16 +50,17 @@ final class LargeResponseGate {
     }
   }
 
-  private void reserveOrPause(long sizeBytes) {
+  private void reserveOrPause(MemoryPool pool, long sizeBytes) {
     boolean isAdmitted = pool.tryReserve(sizeBytes);
     if (isAdmitted) {
+      reservedPool = pool;
       reservedBytes = sizeBytes;
       retry = null;
     } else {
       retry =
           channel
               .eventLoop()
-              .schedule(() -> reserveOrPause(sizeBytes), RETRY_INTERVAL_MS, MILLISECONDS);
+              .schedule(() -> reserveOrPause(pool, sizeBytes), RETRY_INTERVAL_MS, MILLISECONDS);
       waitListener.run();
     }
     channel.config().setAutoRead(isAdmitted);

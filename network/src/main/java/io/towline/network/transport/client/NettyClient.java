@@ -2,7 +2,6 @@ package io.towline.network.transport.client;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.towline.config.resource.MemoryPool;
 import io.towline.network.Client;
 import io.towline.network.ConnectionException;
 import io.towline.network.RequestSender;
@@ -15,18 +14,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What the senders of one client id share.
- *
- * @param largeResponses counts those that all clients of the process are receiving
- */
+/** What the senders of one client id share. */
 public record NettyClient(
     String clientId,
     AtomicInteger nextCorrelationId,
     EventLoopGroup eventLoops,
     Dialer dialer,
     SocketOptions options,
-    MemoryPool largeResponses,
+    ResponsePools responsePools,
     @Nullable TlsContext tls,
     @Nullable SaslClientConfig sasl,
     Set<ApiKey> unadvertisedApis)
@@ -48,10 +43,24 @@ public record NettyClient(
         eventLoops,
         dialer,
         options,
-        largeResponses,
+        responsePools,
         tls,
         sasl,
         Set.copyOf(apis));
+  }
+
+  @Override
+  public Client withBoundedResponses() {
+    return new NettyClient(
+        clientId,
+        nextCorrelationId,
+        eventLoops,
+        dialer,
+        options,
+        responsePools.withMediumPool(),
+        tls,
+        sasl,
+        unadvertisedApis);
   }
 
   @Override

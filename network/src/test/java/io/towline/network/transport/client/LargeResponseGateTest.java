@@ -13,19 +13,20 @@ class LargeResponseGateTest {
   private static final int MIB = 1 << 20;
 
   private final MemoryPool pool = new MemoryPool(64 * MIB);
+  private final ResponsePools pools = new ResponsePools(pool);
   private final EmbeddedChannel firstChannel = new EmbeddedChannel();
   private final EmbeddedChannel secondChannel = new EmbeddedChannel();
   private int waitCount;
-  private final LargeResponseGate first = new LargeResponseGate(pool, firstChannel, () -> {});
+  private final LargeResponseGate first = new LargeResponseGate(pools, firstChannel, () -> {});
   private final LargeResponseGate second =
-      new LargeResponseGate(pool, secondChannel, () -> waitCount++);
+      new LargeResponseGate(pools, secondChannel, () -> waitCount++);
 
   @Test
   void pausesALargeResponseUntilAnotherHasArrived() {
     first.admitFrame(100 * MIB);
     first.admitFrame(100 * MIB);
     assertThat(firstChannel.config().isAutoRead()).as("above the limit, but alone").isTrue();
-    second.admitFrame(LargeResponseGate.MAX_UNCOUNTED_BYTES);
+    second.admitFrame(ResponsePools.MAX_MEDIUM_BYTES);
     assertThat(secondChannel.config().isAutoRead()).isTrue();
 
     second.admitFrame(20 * MIB);
@@ -42,12 +43,26 @@ class LargeResponseGateTest {
 
   @Test
   void admitsOnlyAsManyCatchUpResponsesAsThePoolHolds() {
+    ResponsePools catchUpPools = pools.withMediumPool();
     List<EmbeddedChannel> channels = Stream.generate(EmbeddedChannel::new).limit(36).toList();
 
     channels.forEach(
-        channel -> new LargeResponseGate(pool, channel, () -> {}).admitFrame(10 * MIB));
+        channel -> new LargeResponseGate(catchUpPools, channel, () -> {}).admitFrame(10 * MIB));
 
-    assertThat(channels).filteredOn(channel -> channel.config().isAutoRead()).hasSize(6);
+    assertThat(channels).filteredOn(channel -> channel.config().isAutoRead()).hasSize(3);
+  }
+
+  @Test
+  void stalledCatchUpResponsesPauseNoOrdinaryResponseOfASession() {
+    ResponsePools catchUpPools = pools.withMediumPool();
+    for (int frameBytes :
+        List.of(16 * MIB, 16 * MIB, 16 * MIB, 16 * MIB, 8 * MIB, 8 * MIB, 8 * MIB, 8 * MIB)) {
+      new LargeResponseGate(catchUpPools, new EmbeddedChannel(), () -> {}).admitFrame(frameBytes);
+    }
+
+    first.admitFrame(10 * MIB);
+
+    assertThat(firstChannel.config().isAutoRead()).isTrue();
   }
 
   @Test
