@@ -24,6 +24,7 @@ public final class ResourceBudget {
   private static final int HEAP_BYTES_PER_HANDSHAKE = 256 << 10;
 
   private final Map<MemoryOwner, MemoryPool> pools = new EnumMap<>(MemoryOwner.class);
+  private final long heapBytes;
   private final int sharedDescriptorCount;
   private final long maxConnectionCount;
   private final int maxHandshakeCount;
@@ -33,6 +34,7 @@ public final class ResourceBudget {
     for (MemoryOwner owner : MemoryOwner.values()) {
       pools.put(owner, new MemoryPool(owner.computeLimitBytes(heapBytes, directBytes)));
     }
+    this.heapBytes = heapBytes;
     maxConnectionCount = heapBytes / HEAP_BYTES_PER_CONNECTION;
     maxHandshakeCount = Math.clamp(heapBytes / HEAP_BYTES_PER_HANDSHAKE, 1, Integer.MAX_VALUE);
     sharedDescriptorCount = descriptorCount - Math.min(descriptorCount / 2, MAX_FIXED_DESCRIPTORS);
@@ -54,6 +56,10 @@ public final class ResourceBudget {
         heapBytes,
         directBytes == 0 ? heapBytes : directBytes,
         Math.clamp(descriptorCount, 0, Integer.MAX_VALUE));
+  }
+
+  public long getHeapBytes() {
+    return heapBytes;
   }
 
   public MemoryPool getPool(MemoryOwner owner) {

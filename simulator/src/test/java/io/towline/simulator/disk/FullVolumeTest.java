@@ -11,6 +11,7 @@ import io.towline.storage.recovery.StartUpSpace;
 import io.towline.storage.space.SpaceStatus;
 import io.towline.storage.space.SpaceUse;
 import io.towline.storage.store.LogStore;
+import io.towline.storage.compaction.CompactionPermits;
 import io.towline.storage.store.StoreConfig;
 import io.towline.storage.witness.WitnessLocation;
 import java.io.IOException;
@@ -159,6 +160,6 @@ class FullVolumeTest {
             1 << 20,
             0,
             SpaceStatus.AUTOMATIC_RESERVE,
-            new MemoryPool(1 << 22)));
+            new MemoryPool(1 << 22), CompactionPermits.createForHeap(1 << 28, 1 << 20)));
   }
 }

@@ -14,6 +14,7 @@ import io.towline.storage.log.LogPolicy;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.segment.DirectoryNames;
 import io.towline.storage.store.LogStore;
+import io.towline.storage.compaction.CompactionPermits;
 import io.towline.storage.store.StoreConfig;
 import io.towline.storage.witness.WitnessLocation;
 import java.io.IOException;
@@ -291,7 +292,7 @@ class LogStoreCrashTest {
                 1 << 20,
                 0,
                 0,
-                new MemoryPool(8192)));
+                new MemoryPool(8192), CompactionPermits.createForHeap(1 << 28, 1 << 20)));
     store.setCleanupGuard(CleanupGuard.ALLOW_ALL);
     return store;
   }

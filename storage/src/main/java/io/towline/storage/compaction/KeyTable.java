@@ -6,7 +6,7 @@ import java.io.IOException;
 final class KeyTable {
   static final long ABSENT = -1;
 
-  /** The heap of a slot, at the greatest load. */
+  /** The heap of a slot, at a load of 75%. */
   static final int BYTES_PER_KEY = 32;
 
   /** Two words of the digest, and the offset plus 1, which is 0 in an empty slot. */
@@ -57,7 +57,9 @@ final class KeyTable {
     slots[index] = high;
     slots[index + 1] = low;
     slots[index + 2] = offset + 1;
-    if (isNew && ++keyCount > capacity) {
+    // The batch that fills the last table may raise its load to 84%, which avoids one more copy.
+    int overflowCount = capacity >= expectedMaxKeyCount ? capacity / 8 : 0;
+    if (isNew && ++keyCount > capacity + overflowCount) {
       long grownCapacity = Math.min((long) capacity * GROWTH_FACTOR, expectedMaxKeyCount);
       resize((int) Math.max(grownCapacity, capacity + capacity / GROWTH_FACTOR));
     }

@@ -2,6 +2,7 @@ package io.towline.storage.store;
 
 import io.towline.storage.UnreadableLogException;
 import io.towline.storage.compaction.CleanupGuard;
+import io.towline.storage.compaction.CompactionPermits;
 import io.towline.storage.compaction.CompactionRound;
 import io.towline.storage.compaction.Compactor;
 import io.towline.storage.compaction.PolicyConfirmation;
@@ -24,6 +25,7 @@ final class LogCleaner {
   private final LogRegistry registry;
   private final Checkpointer checkpointer;
   private final StoreWorkers workers;
+  private final CompactionPermits.Permit permit;
   private final AtomicLong compactionCount = new AtomicLong();
   private volatile CleanupGuard cleanupGuard = CleanupGuard.DENY_ALL;
 
@@ -47,6 +49,7 @@ final class LogCleaner {
     this.registry = registry;
     this.checkpointer = checkpointer;
     this.workers = workers;
+    permit = config.compactionPermits().createPermit();
   }
 
   void setGuard(CleanupGuard guard) {
@@ -67,6 +70,17 @@ final class LogCleaner {
       if (Retention.apply(log, nowMs, cleanupGuard)) {
         log.flushSegments();
       }
+    }
+  }
+
+  /** Waits for a permit, unless the store stops, and runs {@link #compact} at the current time. */
+  void compactWithPermit() throws IOException {
+    try {
+      if (permit.acquire(workers::isStopping)) {
+        compact(System.currentTimeMillis());
+      }
+    } finally {
+      permit.release();
     }
   }
 
@@ -104,10 +118,13 @@ final class LogCleaner {
                     Math.max(
                         log.getPolicy().deleteRetentionMs(), log.getPolicy().minCompactionLagMs())),
                 config.compactionBufferBytes(),
-                () ->
-                    workers.isStopping()
-                        || log.getRewrites().isCompactionPaused()
-                        || log.getRewrites().isCanceled());
+                () -> {
+                  // A pass polls this after each batch.
+                  permit.recordProgress();
+                  return workers.isStopping()
+                      || log.getRewrites().isCompactionPaused()
+                      || log.getRewrites().isCanceled();
+                });
         if (compactor.compact(confirmation)) {
           checkpointer.markStale();
           compactionCount.incrementAndGet();

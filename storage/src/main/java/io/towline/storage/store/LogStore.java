@@ -350,6 +350,10 @@ public final class LogStore implements Closeable {
     cleaner.applyRetention(nowMs);
   }
 
+  void compactWithPermit() throws IOException {
+    cleaner.compactWithPermit();
+  }
+
   /** See {@link LogCleaner#compact}. */
   public void compact(long nowMs) throws IOException {
     cleaner.compact(nowMs);

@@ -6,6 +6,7 @@ import io.towline.config.resource.MemoryOwner;
 import io.towline.config.resource.MemoryPool;
 import io.towline.config.resource.ResourceBudget;
 import io.towline.storage.StorageSettings;
+import io.towline.storage.compaction.CompactionPermits;
 import java.util.concurrent.TimeUnit;
 
 /** The values of {@link StorageSettings} for one {@link LogStore}. */
@@ -21,7 +22,8 @@ public record StoreConfig(
     long compactionBufferBytes,
     long commitIntervalNanos,
     long reserveBytes,
-    MemoryPool cachePool) {
+    MemoryPool cachePool,
+    CompactionPermits compactionPermits) {
   /** Returns the settings without regard to the limits of the process. */
   public static StoreConfig from(Config config) {
     return from(config, new ResourceBudget(Long.MAX_VALUE, Long.MAX_VALUE, Integer.MAX_VALUE), 1);
@@ -29,7 +31,7 @@ public record StoreConfig(
 
   /**
    * Divides the cache and the file descriptors of {@code budget} among {@code directoryCount}
-   * stores.
+   * stores, which must share the result.
    */
   public static StoreConfig from(Config config, ResourceBudget budget, int directoryCount) {
     MemoryPool pool = budget.getPool(MemoryOwner.BATCH_CACHE);
@@ -52,7 +54,8 @@ public record StoreConfig(
         config.get(StorageSettings.CLEANER_BUFFER_BYTES),
         TimeUnit.MICROSECONDS.toNanos(config.get(StorageSettings.WAL_COMMIT_INTERVAL_US)),
         config.get(StorageSettings.RESERVE_BYTES),
-        pool);
+        pool,
+        CompactionPermits.createForHeap(budget.getHeapBytes(), config.get(StorageSettings.CLEANER_BUFFER_BYTES)));
   }
 
   private static int limitDefault(Config config, Setting<Integer> setting, long maxBytes) {

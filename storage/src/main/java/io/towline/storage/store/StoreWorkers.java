@@ -54,7 +54,7 @@ final class StoreWorkers {
         addWorker(
             "compaction",
             config.compactionIntervalMs(),
-            () -> store.compact(System.currentTimeMillis()));
+            store::compactWithPermit);
   }
 
   void start() {

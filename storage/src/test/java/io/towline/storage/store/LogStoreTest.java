@@ -42,6 +42,7 @@ import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -292,6 +293,24 @@ class LogStoreTest {
       store.applyRetention(System.currentTimeMillis() + 60_000);
       assertThat(log.getStartOffset()).isEqualTo(3);
     }
+  }
+
+  @Test
+  @Timeout(30)
+  void skipsCompactionWithoutAPermitOnceItStops() throws IOException {
+    var budget = new ResourceBudget(8 << 20, 8 << 20, 1024);
+    StoreConfig config = StoreConfig.from(new Config("test", Map.of()), budget, 2);
+    var location =
+        new WitnessLocation.OtherDevice(
+            Files.createDirectory(root.resolve("data")), root.resolve("witness"));
+    LogStore store = LogStore.open(LocalDisk.INSTANCE, location, Uuid.ZERO, config);
+    store.compact(7);
+    store.close();
+    assertThat(config.compactionPermits().createPermit().acquire(() -> true)).isTrue();
+
+    store.compactWithPermit();
+
+    assertThat(store.getStatus().lastCompaction().startTimeMs()).isEqualTo(7);
   }
 
   @Test
