@@ -44,6 +44,20 @@ The transport counts each response when its handler passes it on, and `Responses
 A coordinator refuses with COORDINATOR_LOAD_IN_PROGRESS once results and other requests hold three quarters of the pool, which leaves the rest for encoding.
 Clients retry that error at the same broker, and only for the refused groups.
 
+## Saturated links
+
+"Time since the last response" closes every transfer shortly before its end once the clients' transfers exceed the pool and each takes over 100 ms ([N-1331](../../bugs/network/N-1331-consumers-evict-each-other.md)).
+A client's transfer is now active while it has advanced within 5 s and is younger than 30 s. One run each, at `-Xmx256m`, with Java clients on a link of 1 Gbit/s:
+
+| Rule | 20 consumers of 10 MB | 200 consumers of 1 MB | 4 fast consumers beside 200 readers of 54 kB/s | 60 producers of 10 MB |
+|---|---|---|---|---|
+| Close the oldest | Nothing | 127 got nothing | Served at once | Nothing |
+| A Fetch never closes an active transfer | The link's rate, none closed | The link's rate, none closed | One got nothing in 15 s | Not run: unchanged |
+| Chosen: it waits at most 5 s, and the youngest active transfer is closed first | The link's rate, none closed | The link's rate, none closed | Served after 5 s | 178 records in 30 s, 53% of the link's bytes |
+
+A waiting Fetch leaves a quarter of the pool free, or each produce request would close a transfer. A connection whose last large response took under 100 ms does not wait.
+Pausing the reads of producers would use the whole link. It was not built: it needs a reservation of each frame's declared size, which the first table rejects.
+
 ## The shares and the replicas
 
 The pools have 79.7% of the heap. The metadata and the replicas of the fullest broker have the other fifth ([N-360](../../bugs/network/N-360-admitted-replicas-exhaust-heap.md)).

@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.towline.config.resource.MemoryPool;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.record.RecordBatchBuilder;
+import io.towline.storage.compaction.CompactionPermits;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.recovery.StartUpSpace;
 import io.towline.storage.space.SpaceStatus;
 import io.towline.storage.space.SpaceUse;
 import io.towline.storage.store.LogStore;
-import io.towline.storage.compaction.CompactionPermits;
 import io.towline.storage.store.StoreConfig;
 import io.towline.storage.witness.WitnessLocation;
 import java.io.IOException;
@@ -160,6 +160,7 @@ class FullVolumeTest {
             1 << 20,
             0,
             SpaceStatus.AUTOMATIC_RESERVE,
-            new MemoryPool(1 << 22), CompactionPermits.createForHeap(1 << 28, 1 << 20)));
+            new MemoryPool(1 << 22),
+            CompactionPermits.createForHeap(1 << 28, 1 << 20)));
   }
 }

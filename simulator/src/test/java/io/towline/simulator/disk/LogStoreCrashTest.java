@@ -9,12 +9,12 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.protocol.record.RecordCursor;
 import io.towline.storage.compaction.CleanupGuard;
+import io.towline.storage.compaction.CompactionPermits;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.log.LogPolicy;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.segment.DirectoryNames;
 import io.towline.storage.store.LogStore;
-import io.towline.storage.compaction.CompactionPermits;
 import io.towline.storage.store.StoreConfig;
 import io.towline.storage.witness.WitnessLocation;
 import java.io.IOException;
@@ -292,7 +292,8 @@ class LogStoreCrashTest {
                 1 << 20,
                 0,
                 0,
-                new MemoryPool(8192), CompactionPermits.createForHeap(1 << 28, 1 << 20)));
+                new MemoryPool(8192),
+                CompactionPermits.createForHeap(1 << 28, 1 << 20)));
     store.setCleanupGuard(CleanupGuard.ALLOW_ALL);
     return store;
   }

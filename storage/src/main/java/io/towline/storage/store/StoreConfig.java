@@ -55,7 +55,8 @@ public record StoreConfig(
         TimeUnit.MICROSECONDS.toNanos(config.get(StorageSettings.WAL_COMMIT_INTERVAL_US)),
         config.get(StorageSettings.RESERVE_BYTES),
         pool,
-        CompactionPermits.createForHeap(budget.getHeapBytes(), config.get(StorageSettings.CLEANER_BUFFER_BYTES)));
+        CompactionPermits.createForHeap(
+            budget.getHeapBytes(), config.get(StorageSettings.CLEANER_BUFFER_BYTES)));
   }
 
   private static int limitDefault(Config config, Setting<Integer> setting, long maxBytes) {

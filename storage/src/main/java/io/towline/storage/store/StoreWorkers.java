@@ -50,11 +50,7 @@ final class StoreWorkers {
             "retention",
             config.retentionIntervalMs(),
             () -> store.applyRetention(System.currentTimeMillis()));
-    compactor =
-        addWorker(
-            "compaction",
-            config.compactionIntervalMs(),
-            store::compactWithPermit);
+    compactor = addWorker("compaction", config.compactionIntervalMs(), store::compactWithPermit);
   }
 
   void start() {

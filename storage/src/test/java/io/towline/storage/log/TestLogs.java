@@ -8,10 +8,10 @@ import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.protocol.record.RecordCursor;
 import io.towline.storage.compaction.CleanupGuard;
+import io.towline.storage.compaction.CompactionPermits;
 import io.towline.storage.disk.Disk;
 import io.towline.storage.disk.LocalDisk;
 import io.towline.storage.store.LogStore;
-import io.towline.storage.compaction.CompactionPermits;
 import io.towline.storage.store.StoreConfig;
 import io.towline.storage.witness.WitnessLocation;
 import java.io.IOException;
@@ -64,7 +64,8 @@ public final class TestLogs {
                 compactionBufferBytes,
                 0,
                 0,
-                new MemoryPool(128 << 10), CompactionPermits.createForHeap(1 << 28, 1 << 20)));
+                new MemoryPool(128 << 10),
+                CompactionPermits.createForHeap(1 << 28, 1 << 20)));
     store.setCleanupGuard(CleanupGuard.ALLOW_ALL);
     return store;
   }

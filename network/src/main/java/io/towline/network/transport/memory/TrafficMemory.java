@@ -8,11 +8,13 @@ import io.towline.config.resource.MemoryPool;
 import io.towline.network.MemoryLimitException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * The memory that the connections of one traffic class share. When it is full, it closes the
@@ -21,19 +23,26 @@ import java.util.function.LongSupplier;
  */
 public final class TrafficMemory {
   /** A connection that holds at most this much may use the last sixteenth of the pool. */
-  private static final int SMALL_HOLDING_BYTES = 64 << 10;
+  static final int SMALL_HOLDING_BYTES = 64 << 10;
 
   /** A connection that holds more than two default batches may not use the last eighth. */
   private static final int ORDINARY_HOLDING_BYTES = 2 << 20;
 
   /** Before this time without progress, a connection is closed only for one that holds less. */
-  private static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(100);
+  static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(100);
 
   /** A slow link frees space in a socket's buffer only every few seconds. */
   private static final long MIN_LARGE_BATCH_STALL_NANOS = MILLISECONDS.toNanos(5_000);
 
+  /** An older transfer of a client counts as inactive. It is a client's default request timeout. */
+  private static final long MAX_TRANSFER_NANOS = MILLISECONDS.toNanos(30_000);
+
   private record Candidate(
-      ConnectionMemory account, long sizeBytes, long stallNanos, boolean isStalled) {
+      ConnectionMemory account,
+      long sizeBytes,
+      long stallNanos,
+      boolean isStalled,
+      boolean isActiveTransfer) {
 
     double getScore() {
       return (double) sizeBytes * (stallNanos + MIN_STALL_NANOS);
@@ -130,18 +139,26 @@ public final class TrafficMemory {
   /**
    * Takes {@code sizeBytes} for {@code requester}, which then holds {@code holdingBytes}.
    *
+   * @param canWait whether a refusal only delays the requester, which then closes no transfer that
+   *     makes progress. It has no effect on a small holding.
    * @throws MemoryLimitException if closing stalled and larger connections would not free enough
    */
-  void reserve(ConnectionMemory requester, long sizeBytes, long holdingBytes) {
+  void reserve(ConnectionMemory requester, long sizeBytes, long holdingBytes, boolean canWait) {
     long limitBytes = pool.getLimitBytes();
     long ceilingBytes = limitBytes;
     if (holdingBytes > SMALL_HOLDING_BYTES && !holdsLargeBatches) {
       ceilingBytes -= holdingBytes > ORDINARY_HOLDING_BYTES ? limitBytes / 8 : limitBytes / 16;
     }
+    boolean sparesTransfers = canWait && holdingBytes > SMALL_HOLDING_BYTES;
+    if (sparesTransfers) {
+      // Without this headroom, each produce request would close a transfer.
+      ceilingBytes -= Math.clamp((ceilingBytes - holdingBytes) / 2, 0, limitBytes / 4);
+    }
     boolean isGranted =
         (pool.getUsedBytes() + sizeBytes <= ceilingBytes && pool.tryReserve(sizeBytes))
             || (holdingBytes <= ceilingBytes
-                && reserveByEviction(requester, sizeBytes, holdingBytes, ceilingBytes));
+                && reserveByEviction(
+                    requester, sizeBytes, holdingBytes, ceilingBytes, sparesTransfers));
     if (!isGranted) {
       throw new MemoryLimitException(
           "no memory for %d bytes, with %d in use of %s=%d"
@@ -151,15 +168,20 @@ public final class TrafficMemory {
 
   /** Evicted bytes count as free before they are, up to a quarter of the limit. */
   private synchronized boolean reserveByEviction(
-      ConnectionMemory requester, long sizeBytes, long holdingBytes, long ceilingBytes) {
+      ConnectionMemory requester,
+      long sizeBytes,
+      long holdingBytes,
+      long ceilingBytes,
+      boolean sparesTransfers) {
     long limitBytes = pool.getLimitBytes();
     long missingBytes = pool.getUsedBytes() - evictedBytes + sizeBytes - ceilingBytes;
     if (missingBytes > 0) {
-      List<Candidate> candidates = findCandidates(requester, holdingBytes);
+      List<Candidate> candidates = findCandidates(requester, holdingBytes, sparesTransfers);
       if (candidates.stream().mapToLong(Candidate::sizeBytes).sum() < missingBytes) {
         return false;
       }
       candidates.sort(Comparator.comparingDouble(Candidate::getScore).reversed());
+      reorderActiveTransfers(candidates);
       // Freeing a further sixteenth saves the next reservations a scan of all accounts.
       for (Candidate candidate : candidates) {
         if (missingBytes <= (candidate.isStalled() ? -limitBytes / 16 : 0)) {
@@ -176,21 +198,47 @@ public final class TrafficMemory {
     return true;
   }
 
-  private List<Candidate> findCandidates(ConnectionMemory requester, long holdingBytes) {
+  private List<Candidate> findCandidates(
+      ConnectionMemory requester, long holdingBytes, boolean sparesTransfers) {
     long nowNanos = getNowNanos();
     var candidates = new ArrayList<Candidate>();
     for (ConnectionMemory account : accounts) {
       long sizeBytes = account.getReclaimableBytes();
       if (sizeBytes > 0 && !account.equals(requester)) {
         long stallNanos = nowNanos - account.getProgressNanos();
-        boolean isStalled =
-            stallNanos >= (holdsLargeBatches ? MIN_LARGE_BATCH_STALL_NANOS : MIN_STALL_NANOS);
-        if (isStalled || (sizeBytes > holdingBytes && !holdsLargeBatches)) {
-          candidates.add(new Candidate(account, sizeBytes, stallNanos, isStalled));
+        long idleNanos = nowNanos - account.getTransferNanos();
+        boolean isActiveTransfer =
+            idleNanos <= stallNanos
+                && idleNanos < MIN_LARGE_BATCH_STALL_NANOS
+                && stallNanos < MAX_TRANSFER_NANOS;
+        boolean canWait = holdsLargeBatches || sparesTransfers;
+        boolean isStalled = stallNanos >= (canWait ? MIN_LARGE_BATCH_STALL_NANOS : MIN_STALL_NANOS);
+        if (canWait ? isStalled && !isActiveTransfer : isStalled || sizeBytes > holdingBytes) {
+          candidates.add(
+              new Candidate(account, sizeBytes, stallNanos, isStalled, isActiveTransfer));
         }
       }
     }
     return candidates;
+  }
+
+  /**
+   * Exchanges the positions of the large active transfers so that the youngest is closed first. On
+   * a saturated link, each would otherwise be closed shortly before its end.
+   */
+  private static void reorderActiveTransfers(List<Candidate> candidates) {
+    Predicate<Candidate> isReordered =
+        candidate ->
+            candidate.isActiveTransfer
+                && candidate.isStalled
+                && candidate.sizeBytes > SMALL_HOLDING_BYTES;
+    Iterator<Candidate> transfers =
+        candidates.stream()
+            .filter(isReordered)
+            .sorted(Comparator.comparingLong(Candidate::stallNanos))
+            .toList()
+            .iterator();
+    candidates.replaceAll(candidate -> isReordered.test(candidate) ? transfers.next() : candidate);
   }
 
   @GuardedBy("this")

@@ -52,8 +52,6 @@ final class FlushScheduler {
   void flush() {
     isFlushScheduled = false;
     responses.flush();
-    if (connection.getLoops().isClusterTraffic()) {
-      progress.startSampling();
-    }
+    progress.startSampling(connection.getLoops().isClusterTraffic());
   }
 }

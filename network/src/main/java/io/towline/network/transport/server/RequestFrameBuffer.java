@@ -58,6 +58,7 @@ public final class RequestFrameBuffer implements FrameBuffer {
 
   private void addChunk(int capacity) {
     memory.reserve(getHeldBytes(capacity));
+    memory.recordClientTransfer();
     reservedBytes += getHeldBytes(capacity);
     chunks.add(allocator.directBuffer(capacity));
   }

@@ -16,6 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** See journal/bugs/network/N-648-followers-evict-each-other.md. */
 class LargeTransferTest {
@@ -77,6 +79,87 @@ class LargeTransferTest {
     assertThat(largePool.getUsedBytes()).isZero();
   }
 
+  /** See journal/bugs/network/N-1331-consumers-evict-each-other.md. */
+  @ParameterizedTest
+  @CsvSource({"true, 29000", "false, 4000"})
+  void refusesAConsumerUntilAClientsTransferStallsOrTimesOut(boolean isSending, int durationMs) {
+    first.reserve(2 * MIB);
+    startTransfer(/* isClusterTraffic= */ false);
+    ConnectionMemory.Reservation fetch = second.openReservation(0, false);
+
+    runFor(durationMs, isSending);
+    assertThatThrownBy(() -> fetch.allocateConsumerBuffer(MIB))
+        .isInstanceOf(MemoryLimitException.class);
+    assertThatThrownBy(() -> fetch.reserveConsumerRecords(MIB))
+        .isInstanceOf(MemoryLimitException.class);
+    assertThat(evictions).isEmpty();
+
+    runFor(2_000, isSending);
+    fetch.reserveConsumerRecords(MIB);
+    assertThat(evictions).hasSize(1);
+  }
+
+  @Test
+  void closesAClientsTransferForAConsumerThatHasWaitedFiveSeconds() {
+    first.reserve(3 * MIB);
+    startTransfer(/* isClusterTraffic= */ false);
+    ConnectionMemory.Reservation fetch = second.openReservation(0, false);
+    for (int index = 0; index < 5; index++) {
+      assertThatThrownBy(() -> fetch.reserveConsumerRecords(MIB))
+          .isInstanceOf(MemoryLimitException.class);
+      runFor(1_000, /* isSending= */ true);
+    }
+
+    fetch.reserveConsumerRecords(MIB);
+
+    assertThat(evictions).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, younger", "6000, older"})
+  void closesTheYoungerIncompleteRequestUnlessTheOlderHasStalled(int delayMs, String expectedName) {
+    var evictedNames = new ArrayList<String>();
+    var frames = new ArrayList<RequestFrameBuffer>();
+    for (String name : List.of("older", "younger")) {
+      var memory = new ConnectionMemory(cluster, _ -> evictedNames.add(name));
+      frames.add(new RequestFrameBuffer(channel.alloc(), memory));
+      frames.getLast().appendBytes(Unpooled.wrappedBuffer(new byte[3 * MIB / 2]), 2 * MIB);
+      nowNanos += (name.equals("older") ? delayMs : 200) * 1_000_000L;
+    }
+
+    second.reserve(MIB);
+
+    assertThat(evictedNames).containsExactly(expectedName);
+    frames.forEach(RequestFrameBuffer::clear);
+  }
+
+  @Test
+  void closesAClientsTransferOnlyForARequestBeyondTheHeadroom() {
+    first.reserve(5 * MIB / 2);
+    startTransfer(/* isClusterTraffic= */ false);
+    runFor(1_000, /* isSending= */ true);
+
+    second.reserve(MIB);
+    assertThat(evictions).isEmpty();
+    second.reserve(MIB / 2);
+    assertThat(evictions).hasSize(1);
+  }
+
+  @Test
+  void admitsSmallResponsesAndFastReadersBesideASlowTransfer() {
+    first.reserve(3 * MIB);
+    startTransfer(/* isClusterTraffic= */ false);
+    runFor(1_000, /* isSending= */ true);
+    ConnectionMemory.Reservation small = second.openReservation(0, false);
+    small.reserveConsumerRecords(32 << 10);
+    small.close(MIB / 2);
+    second.release(MIB / 2);
+
+    second.openReservation(0, false).reserveConsumerRecords(MIB);
+
+    assertThat(evictions).hasSize(1);
+  }
+
   @Test
   void endsTheSamplingWithTheTransfer() {
     startTransfer();
@@ -95,8 +178,12 @@ class LargeTransferTest {
   }
 
   private void startTransfer() {
+    startTransfer(/* isClusterTraffic= */ true);
+  }
+
+  private void startTransfer(boolean isClusterTraffic) {
     var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[MIB]), channel.voidPromise());
-    new SendProgress(channel, first, (task, _) -> timers.add(task)).startSampling();
+    new SendProgress(channel, first, (task, _) -> timers.add(task)).startSampling(isClusterTraffic);
   }
 
   private void runFor(int durationMs, boolean isSending) {
