@@ -82,20 +82,6 @@ public interface RequestMemory extends MemoryMeter {
     return allocateResponseBuffer(capacity);
   }
 
-  /**
-   * Does as {@link #allocateResponseBuffer} for a consumer, which can fetch again. For some
-   * seconds, it throws {@link MemoryLimitException} instead of closing a transfer that makes
-   * progress.
-   */
-  default ByteBuffer allocateConsumerBuffer(int capacity) {
-    return allocateResponseBuffer(capacity);
-  }
-
-  /**
-   * Counts cached records until they are encoded, by the rule of {@link #allocateConsumerBuffer}.
-   */
-  default void reserveConsumerRecords(int sizeBytes) {}
-
   /** Returns whether the connection sends a file's bytes without a copy, which TLS does not. */
   default boolean canSendFiles() {
     return false;

@@ -54,9 +54,6 @@ public final class ResponseReader {
   /** Paces the requests of a fetcher that waits for memory and has nothing else to receive. */
   private static final int MEMORY_RETRY_DELAY_MS = 10;
 
-  /** The same for consumers, of which thousands can wait. */
-  private static final int CONSUMER_RETRY_DELAY_MS = 100;
-
   private final Replicas replicas;
   private final DiskExecutor followerDiskExecutor;
   private final DiskExecutor consumerDiskExecutor;
@@ -208,12 +205,10 @@ public final class ResponseReader {
         }
       }
       FetchResponse response = content.toResponse(sessionId);
-      if (lacksMemory && (isConsumer ? response.countRecordBytes() == 0 : !hasRecords)) {
+      if (lacksMemory && !hasRecords) {
         fetcher
             .scheduler()
-            .schedule(
-                () -> fetcher.responder().accept(response),
-                isConsumer ? CONSUMER_RETRY_DELAY_MS : MEMORY_RETRY_DELAY_MS);
+            .schedule(() -> fetcher.responder().accept(response), MEMORY_RETRY_DELAY_MS);
       } else {
         fetcher.responder().accept(response);
       }
@@ -341,9 +336,6 @@ public final class ResponseReader {
         throws IOException {
       // The first batch goes out whole even above the limits, so that the fetcher makes progress.
       Records cached = log.readCached(offset, maxOffset, maxBytes, !hasRecords);
-      if (cached != null && isConsumer) {
-        fetcher.memory().reserveConsumerRecords(cached.sizeBytes());
-      }
       boolean mustCopy =
           cached != null && senderId >= 0 && isLargeBatch(cached.sizeBytes(), maxBytes);
       if (!mayBlock || (cached != null && !mustCopy)) {
@@ -374,9 +366,6 @@ public final class ResponseReader {
 
     private ByteBuffer allocateBuffer(PartitionLog log, int capacity, int maxBytes) {
       isLargeBatch = isLargeBatch(capacity, maxBytes);
-      if (isConsumer) {
-        return fetcher.memory().allocateConsumerBuffer(capacity);
-      }
       if (!isLargeBatch || senderId < 0) {
         return fetcher.memory().allocateResponseBuffer(capacity);
       }

@@ -44,16 +44,6 @@ record QuotaLimitedMemory(RequestMemory delegate, IntSupplier quotaAllowanceByte
   }
 
   @Override
-  public ByteBuffer allocateConsumerBuffer(int capacity) {
-    return delegate.allocateConsumerBuffer(capacity);
-  }
-
-  @Override
-  public void reserveConsumerRecords(int sizeBytes) {
-    delegate.reserveConsumerRecords(sizeBytes);
-  }
-
-  @Override
   public boolean canSendFiles() {
     return delegate.canSendFiles();
   }

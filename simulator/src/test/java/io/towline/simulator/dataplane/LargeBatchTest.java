@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.towline.network.MemoryLimitException;
 import io.towline.network.RequestMemory;
 import io.towline.protocol.ErrorCode;
-import io.towline.protocol.message.fetch.FetchRequest;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.List;
@@ -23,7 +22,6 @@ class LargeBatchTest {
   private final ScriptedCluster cluster = ScriptedCluster.createWithTopic(2);
   private final ScriptedBroker leader = cluster.getBroker(1);
   private boolean hasLargeBatchMemory;
-  private boolean hasConsumerMemory = true;
 
   LargeBatchTest() throws IOException {
     cluster.setTopicConfig("max.message.bytes", Integer.toString(4 * MIB));
@@ -39,34 +37,6 @@ class LargeBatchTest {
     assertThat(cluster.awaitError(leader.produce(1, createBatch(LARGE_VALUE))))
         .isEqualTo(ErrorCode.MESSAGE_TOO_LARGE);
     assertThat(leader.readLog()).isEmpty();
-  }
-
-  /** See journal/bugs/network/N-1331-consumers-evict-each-other.md. */
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void sendsAConsumerADelayedEmptyResponseWhileItsRecordsLackMemory(boolean isCached)
-      throws IOException {
-    assertThat(cluster.awaitError(leader.produce(0, -1, createBatch("a"))))
-        .isEqualTo(ErrorCode.NONE);
-    if (!isCached) {
-      leader.getReplica(0).getStore().commit();
-      leader.getReplica(0).getStore().checkpoint();
-      leader.getReplica(0).getLog().shrinkCache(0);
-    }
-    hasConsumerMemory = false;
-    FetchRequest request =
-        Batches.buildFetch(cluster.getTopicId(), Batches.createPosition(0, 0)).build();
-
-    var response = leader.fetch(request, ScriptedBroker.CALLER);
-    cluster.runFor(50);
-
-    assertThat(response).isNotDone();
-    cluster.runFor(100);
-    assertThat(cluster.awaitResponse(response).countRecordBytes()).isZero();
-    hasConsumerMemory = true;
-    assertThat(
-            cluster.awaitResponse(leader.fetch(request, ScriptedBroker.CALLER)).countRecordBytes())
-        .isPositive();
   }
 
   @ParameterizedTest
@@ -127,9 +97,6 @@ class LargeBatchTest {
             RequestMemory.class.getClassLoader(),
             new Class<?>[] {RequestMemory.class},
             (_, method, arguments) -> {
-              if (method.getName().contains("Consumer") && !hasConsumerMemory) {
-                throw new MemoryLimitException("no memory for a consumer");
-              }
               if (method.getName().equals("allocateLargeBatchBuffer")
                   ? !hasLargeBatchMemory
                   : method.getName().equals("allocateResponseBuffer") && (int) arguments[0] > MIB) {

@@ -8,7 +8,6 @@ import io.towline.network.RequestMemory;
 import io.towline.protocol.FileLease;
 import io.towline.protocol.MemoryMeter;
 import java.nio.ByteBuffer;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,9 +21,6 @@ public final class ConnectionMemory implements MemoryMeter {
 
   /** Above a decoded vote, heartbeat, quorum Fetch or single ISR change. */
   private static final long MAX_CONTROL_REQUEST_BYTES = 8 << 10;
-
-  /** After this time, a refused consumer closes transfers, as any other request does. */
-  private static final long MAX_FETCH_WAIT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final Consumer<MemoryLimitException> evictionHandler;
   private final TrafficMemory largeBatchTraffic;
@@ -52,14 +48,6 @@ public final class ConnectionMemory implements MemoryMeter {
 
   @GuardedBy("this")
   private boolean isClosed;
-
-  /** Whether the last large response was sent before the connection counted as stalled. */
-  @GuardedBy("this")
-  private boolean isFastReader;
-
-  /** When a consumer's fetch was first refused since the last large one that was granted. */
-  @GuardedBy("this")
-  private @Nullable Long waitStartNanos;
 
   // TrafficMemory reads these without this object's lock.
   private volatile long chargedReclaimableBytes;
@@ -98,40 +86,18 @@ public final class ConnectionMemory implements MemoryMeter {
 
     @Override
     public void reserve(long addedBytes) {
-      reserve(addedBytes, /* canWait= */ false);
-    }
-
-    private void reserve(long addedBytes, boolean canWait) {
       synchronized (ConnectionMemory.this) {
         if (isClosed || isReleased) {
           throw new MemoryLimitException("the connection has closed");
         }
-        resize(addedBytes, canWait);
-      }
-    }
-
-    private void reserveForConsumer(long addedBytes) {
-      synchronized (ConnectionMemory.this) {
-        long nowNanos = traffic.getNowNanos();
-        Long startNanos = waitStartNanos;
-        boolean isOverdue = startNanos != null && nowNanos - startNanos >= MAX_FETCH_WAIT_NANOS;
-        try {
-          // A fast reader returns the memory at once, so it need not wait for slow ones.
-          reserve(addedBytes, /* canWait= */ !isFastReader && !isOverdue);
-        } catch (MemoryLimitException e) {
-          waitStartNanos = startNanos == null ? nowNanos : startNanos;
-          throw e;
-        }
-        if (sizeBytes > TrafficMemory.SMALL_HOLDING_BYTES) {
-          waitStartNanos = null;
-        }
+        resize(addedBytes);
       }
     }
 
     @Override
     public void release(long releasedBytes) {
       synchronized (ConnectionMemory.this) {
-        resize(-Math.min(releasedBytes, sizeBytes), /* canWait= */ false);
+        resize(-Math.min(releasedBytes, sizeBytes));
       }
     }
 
@@ -192,20 +158,6 @@ public final class ConnectionMemory implements MemoryMeter {
     public ByteBuffer allocateLargeBatchBuffer(int capacity) {
       ConnectionMemory account = reserveLargeBatch(capacity);
       return getOrCreateBuffers().allocateBuffer(capacity, account);
-    }
-
-    @Override
-    public ByteBuffer allocateConsumerBuffer(int capacity) {
-      reserveForConsumer(capacity);
-      return getOrCreateBuffers().allocateBuffer(capacity, null);
-    }
-
-    @Override
-    public void reserveConsumerRecords(int addedBytes) {
-      synchronized (ConnectionMemory.this) {
-        reserveForConsumer(addedBytes);
-        resultBytes += addedBytes;
-      }
     }
 
     private ResponseBuffers getOrCreateBuffers() {
@@ -302,8 +254,8 @@ public final class ConnectionMemory implements MemoryMeter {
     }
 
     @GuardedBy("ConnectionMemory.this")
-    private void resize(long deltaBytes, boolean canWait) {
-      update(cancellation == null ? 0 : deltaBytes, cancellation == null ? deltaBytes : 0, canWait);
+    private void resize(long deltaBytes) {
+      update(cancellation == null ? 0 : deltaBytes, cancellation == null ? deltaBytes : 0);
       sizeBytes += deltaBytes;
     }
   }
@@ -331,9 +283,6 @@ public final class ConnectionMemory implements MemoryMeter {
   }
 
   public synchronized void release(long sizeBytes) {
-    if (sizeBytes > TrafficMemory.SMALL_HOLDING_BYTES) {
-      isFastReader = traffic.getNowNanos() - progressNanos < TrafficMemory.MIN_STALL_NANOS;
-    }
     update(-sizeBytes, 0);
   }
 
@@ -352,7 +301,7 @@ public final class ConnectionMemory implements MemoryMeter {
    */
   public synchronized void moveTo(TrafficMemory target) {
     if (!isClosed) {
-      target.reserve(this, chargedBytes, chargedBytes, /* canWait= */ false);
+      target.reserve(this, chargedBytes, chargedBytes);
       traffic.removeAccount(this);
       traffic.getPool().release(chargedBytes);
       traffic.addHandlerBytes(-chargedHandlerBytes);
@@ -420,17 +369,12 @@ public final class ConnectionMemory implements MemoryMeter {
     evictionHandler.accept(reason);
   }
 
-  @GuardedBy("this")
-  private void update(long reclaimableDelta, long handlerDelta) {
-    update(reclaimableDelta, handlerDelta, /* canWait= */ false);
-  }
-
   /** Changes nothing if it throws {@link MemoryLimitException}, which only growth can cause. */
   @GuardedBy("this")
-  private void update(long reclaimableDelta, long handlerDelta, boolean canWait) {
+  private void update(long reclaimableDelta, long handlerDelta) {
     long totalBytes = roundDown(reclaimableBytes + handlerBytes + reclaimableDelta + handlerDelta);
     if (totalBytes > chargedBytes) {
-      traffic.reserve(this, totalBytes - chargedBytes, totalBytes, canWait);
+      traffic.reserve(this, totalBytes - chargedBytes, totalBytes);
       if (chargedBytes == 0) {
         progressNanos = traffic.getNowNanos();
       }

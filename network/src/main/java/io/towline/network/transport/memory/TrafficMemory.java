@@ -14,22 +14,21 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 
 /**
  * The memory that the connections of one traffic class share. When it is full, it closes the
- * connections with the greatest product of held bytes and time without progress. Thread-safe. See
- * journal/decisions/platform/memory-accounting.md.
+ * connections with the greatest product of held bytes and time without progress, but spares the
+ * oldest active transfers. Thread-safe. See journal/decisions/platform/memory-accounting.md.
  */
 public final class TrafficMemory {
   /** A connection that holds at most this much may use the last sixteenth of the pool. */
-  static final int SMALL_HOLDING_BYTES = 64 << 10;
+  private static final int SMALL_HOLDING_BYTES = 64 << 10;
 
   /** A connection that holds more than two default batches may not use the last eighth. */
   private static final int ORDINARY_HOLDING_BYTES = 2 << 20;
 
   /** Before this time without progress, a connection is closed only for one that holds less. */
-  static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(100);
+  private static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(100);
 
   /** A slow link frees space in a socket's buffer only every few seconds. */
   private static final long MIN_LARGE_BATCH_STALL_NANOS = MILLISECONDS.toNanos(5_000);
@@ -139,26 +138,18 @@ public final class TrafficMemory {
   /**
    * Takes {@code sizeBytes} for {@code requester}, which then holds {@code holdingBytes}.
    *
-   * @param canWait whether a refusal only delays the requester, which then closes no transfer that
-   *     makes progress. It has no effect on a small holding.
    * @throws MemoryLimitException if closing stalled and larger connections would not free enough
    */
-  void reserve(ConnectionMemory requester, long sizeBytes, long holdingBytes, boolean canWait) {
+  void reserve(ConnectionMemory requester, long sizeBytes, long holdingBytes) {
     long limitBytes = pool.getLimitBytes();
     long ceilingBytes = limitBytes;
     if (holdingBytes > SMALL_HOLDING_BYTES && !holdsLargeBatches) {
       ceilingBytes -= holdingBytes > ORDINARY_HOLDING_BYTES ? limitBytes / 8 : limitBytes / 16;
     }
-    boolean sparesTransfers = canWait && holdingBytes > SMALL_HOLDING_BYTES;
-    if (sparesTransfers) {
-      // Without this headroom, each produce request would close a transfer.
-      ceilingBytes -= Math.clamp((ceilingBytes - holdingBytes) / 2, 0, limitBytes / 4);
-    }
     boolean isGranted =
         (pool.getUsedBytes() + sizeBytes <= ceilingBytes && pool.tryReserve(sizeBytes))
             || (holdingBytes <= ceilingBytes
-                && reserveByEviction(
-                    requester, sizeBytes, holdingBytes, ceilingBytes, sparesTransfers));
+                && reserveByEviction(requester, sizeBytes, holdingBytes, ceilingBytes));
     if (!isGranted) {
       throw new MemoryLimitException(
           "no memory for %d bytes, with %d in use of %s=%d"
@@ -168,20 +159,14 @@ public final class TrafficMemory {
 
   /** Evicted bytes count as free before they are, up to a quarter of the limit. */
   private synchronized boolean reserveByEviction(
-      ConnectionMemory requester,
-      long sizeBytes,
-      long holdingBytes,
-      long ceilingBytes,
-      boolean sparesTransfers) {
+      ConnectionMemory requester, long sizeBytes, long holdingBytes, long ceilingBytes) {
     long limitBytes = pool.getLimitBytes();
     long missingBytes = pool.getUsedBytes() - evictedBytes + sizeBytes - ceilingBytes;
     if (missingBytes > 0) {
-      List<Candidate> candidates = findCandidates(requester, holdingBytes, sparesTransfers);
+      List<Candidate> candidates = orderCandidates(findCandidates(requester, holdingBytes));
       if (candidates.stream().mapToLong(Candidate::sizeBytes).sum() < missingBytes) {
         return false;
       }
-      candidates.sort(Comparator.comparingDouble(Candidate::getScore).reversed());
-      reorderActiveTransfers(candidates);
       // Freeing a further sixteenth saves the next reservations a scan of all accounts.
       for (Candidate candidate : candidates) {
         if (missingBytes <= (candidate.isStalled() ? -limitBytes / 16 : 0)) {
@@ -198,22 +183,23 @@ public final class TrafficMemory {
     return true;
   }
 
-  private List<Candidate> findCandidates(
-      ConnectionMemory requester, long holdingBytes, boolean sparesTransfers) {
+  private List<Candidate> findCandidates(ConnectionMemory requester, long holdingBytes) {
     long nowNanos = getNowNanos();
     var candidates = new ArrayList<Candidate>();
     for (ConnectionMemory account : accounts) {
       long sizeBytes = account.getReclaimableBytes();
       if (sizeBytes > 0 && !account.equals(requester)) {
         long stallNanos = nowNanos - account.getProgressNanos();
-        long idleNanos = nowNanos - account.getTransferNanos();
-        boolean isActiveTransfer =
-            idleNanos <= stallNanos
-                && idleNanos < MIN_LARGE_BATCH_STALL_NANOS
-                && stallNanos < MAX_TRANSFER_NANOS;
-        boolean canWait = holdsLargeBatches || sparesTransfers;
-        boolean isStalled = stallNanos >= (canWait ? MIN_LARGE_BATCH_STALL_NANOS : MIN_STALL_NANOS);
-        if (canWait ? isStalled && !isActiveTransfer : isStalled || sizeBytes > holdingBytes) {
+        boolean isStalled =
+            stallNanos >= (holdsLargeBatches ? MIN_LARGE_BATCH_STALL_NANOS : MIN_STALL_NANOS);
+        if (isStalled || (sizeBytes > holdingBytes && !holdsLargeBatches)) {
+          long idleNanos = nowNanos - account.getTransferNanos();
+          boolean isActiveTransfer =
+              isStalled
+                  && sizeBytes > SMALL_HOLDING_BYTES
+                  && idleNanos <= stallNanos
+                  && idleNanos < MIN_LARGE_BATCH_STALL_NANOS
+                  && stallNanos < MAX_TRANSFER_NANOS;
           candidates.add(
               new Candidate(account, sizeBytes, stallNanos, isStalled, isActiveTransfer));
         }
@@ -223,22 +209,30 @@ public final class TrafficMemory {
   }
 
   /**
-   * Exchanges the positions of the large active transfers so that the youngest is closed first. On
-   * a saturated link, each would otherwise be closed shortly before its end.
+   * Returns {@code candidates} in the order of eviction. On a saturated link, the scores alone
+   * would close each transfer shortly before its end. So the oldest active transfers are omitted,
+   * up to half of the pool, and the others exchange their positions so that the youngest is first.
    */
-  private static void reorderActiveTransfers(List<Candidate> candidates) {
-    Predicate<Candidate> isReordered =
-        candidate ->
-            candidate.isActiveTransfer
-                && candidate.isStalled
-                && candidate.sizeBytes > SMALL_HOLDING_BYTES;
-    Iterator<Candidate> transfers =
-        candidates.stream()
-            .filter(isReordered)
-            .sorted(Comparator.comparingLong(Candidate::stallNanos))
-            .toList()
-            .iterator();
-    candidates.replaceAll(candidate -> isReordered.test(candidate) ? transfers.next() : candidate);
+  private List<Candidate> orderCandidates(List<Candidate> candidates) {
+    var transfers =
+        new ArrayList<>(candidates.stream().filter(Candidate::isActiveTransfer).toList());
+    transfers.sort(Comparator.comparingLong(Candidate::stallNanos));
+    long exemptBytes = 0;
+    while (!transfers.isEmpty()
+        && exemptBytes + transfers.getLast().sizeBytes <= pool.getLimitBytes() / 2) {
+      exemptBytes += transfers.removeLast().sizeBytes;
+    }
+    Iterator<Candidate> youngest = transfers.iterator();
+    var ordered = new ArrayList<Candidate>();
+    candidates.sort(Comparator.comparingDouble(Candidate::getScore).reversed());
+    for (Candidate candidate : candidates) {
+      if (!candidate.isActiveTransfer) {
+        ordered.add(candidate);
+      } else if (youngest.hasNext()) {
+        ordered.add(youngest.next());
+      }
+    }
+    return ordered;
   }
 
   @GuardedBy("this")

@@ -3,6 +3,7 @@ package io.towline.network.transport.server;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelOutboundBuffer;
@@ -81,38 +82,20 @@ class LargeTransferTest {
 
   /** See journal/bugs/network/N-1331-consumers-evict-each-other.md. */
   @ParameterizedTest
-  @CsvSource({"true, 29000", "false, 4000"})
-  void refusesAConsumerUntilAClientsTransferStallsOrTimesOut(boolean isSending, int durationMs) {
-    first.reserve(2 * MIB);
+  @CsvSource({"true, 29000, 0", "true, 31000, 1", "false, 4000, 0", "false, 6000, 1"})
+  void closesAYoungerResponseUntilTheOlderStallsOrTimesOut(
+      boolean isSending, int durationMs, int expectedCount) {
+    first.reserve(3 * MIB / 2);
     startTransfer(/* isClusterTraffic= */ false);
-    ConnectionMemory.Reservation fetch = second.openReservation(0, false);
-
     runFor(durationMs, isSending);
-    assertThatThrownBy(() -> fetch.allocateConsumerBuffer(MIB))
-        .isInstanceOf(MemoryLimitException.class);
-    assertThatThrownBy(() -> fetch.reserveConsumerRecords(MIB))
-        .isInstanceOf(MemoryLimitException.class);
-    assertThat(evictions).isEmpty();
+    var younger = new ConnectionMemory(cluster, _ -> {});
+    younger.reserve(3 * MIB / 2);
+    younger.recordClientTransfer();
+    runFor(200, isSending);
 
-    runFor(2_000, isSending);
-    fetch.reserveConsumerRecords(MIB);
-    assertThat(evictions).hasSize(1);
-  }
+    second.reserve(MIB);
 
-  @Test
-  void closesAClientsTransferForAConsumerThatHasWaitedFiveSeconds() {
-    first.reserve(3 * MIB);
-    startTransfer(/* isClusterTraffic= */ false);
-    ConnectionMemory.Reservation fetch = second.openReservation(0, false);
-    for (int index = 0; index < 5; index++) {
-      assertThatThrownBy(() -> fetch.reserveConsumerRecords(MIB))
-          .isInstanceOf(MemoryLimitException.class);
-      runFor(1_000, /* isSending= */ true);
-    }
-
-    fetch.reserveConsumerRecords(MIB);
-
-    assertThat(evictions).hasSize(1);
+    assertThat(evictions).as("evictions of the older response").hasSize(expectedCount);
   }
 
   @ParameterizedTest
@@ -133,31 +116,17 @@ class LargeTransferTest {
     frames.forEach(RequestFrameBuffer::clear);
   }
 
-  @Test
-  void closesAClientsTransferOnlyForARequestBeyondTheHeadroom() {
-    first.reserve(5 * MIB / 2);
+  @ParameterizedTest
+  @CsvSource({"2048, 0", "2560, 1"})
+  void sparesAnActiveTransferOfUpToHalfOfThePool(int sizeKib, int expectedCount) {
+    first.reserve((long) sizeKib << 10);
     startTransfer(/* isClusterTraffic= */ false);
-    runFor(1_000, /* isSending= */ true);
+    runFor(200, /* isSending= */ true);
 
-    second.reserve(MIB);
-    assertThat(evictions).isEmpty();
-    second.reserve(MIB / 2);
-    assertThat(evictions).hasSize(1);
-  }
+    Throwable refusal = catchThrowable(() -> second.reserve(2 * MIB));
 
-  @Test
-  void admitsSmallResponsesAndFastReadersBesideASlowTransfer() {
-    first.reserve(3 * MIB);
-    startTransfer(/* isClusterTraffic= */ false);
-    runFor(1_000, /* isSending= */ true);
-    ConnectionMemory.Reservation small = second.openReservation(0, false);
-    small.reserveConsumerRecords(32 << 10);
-    small.close(MIB / 2);
-    second.release(MIB / 2);
-
-    second.openReservation(0, false).reserveConsumerRecords(MIB);
-
-    assertThat(evictions).hasSize(1);
+    assertThat(evictions).hasSize(expectedCount);
+    assertThat(refusal instanceof MemoryLimitException).isEqualTo(expectedCount == 0);
   }
 
   @Test
