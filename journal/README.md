@@ -262,6 +262,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Independent test of idle transactional ids and two repairs of groups](checks/idle-id-and-group-repair-fixes.md)
 - [Independent test of swaps and rollbacks](checks/swap-0.4.0.md)
 - [Independent test of upgrades, rollbacks and recovery](checks/operations-0.5.0.md)
+- [Independent test of appends without a lease, the response limit and a quota's queue](checks/unleased-append-and-response-limit-fixes.md)
 - [Independent check of tiered storage](checks/tiered-0.4.0.md)
 
 ## Bugs
