@@ -54,11 +54,11 @@ A client's transfer is now active while it has advanced within 5 s and is younge
 | Close the oldest | Nothing | 127 got nothing | Served at once | Nothing |
 | A Fetch never closes an active transfer | The link's rate, none closed | The link's rate, none closed | One got nothing in 15 s | Not run: unchanged |
 | It waits at most 5 s, and the youngest active transfer is closed first ("Let a Fetch wait instead of closing an active transfer") | The link's rate, none closed | The link's rate, none closed | Served after 5 s | 178 records in 30 s, 53% of the link's bytes |
-| No wait, and the youngest is closed first | Nothing: the youngest were below 100 ms | 651 MiB in 25 s | | |
-| Chosen: also exempt the oldest, up to half of the pool | 782 MiB in 15 s, 180 closed | | Served at once | |
+| No wait, and the youngest is closed first | Nothing: the youngest were below 100 ms | 651 MiB in 25 s | Not evaluated | Not evaluated |
+| Chosen: also exempt the oldest, up to half of the pool | 782 MiB in 15 s, 180 closed | 1,044 MiB in 25 s, 1,371 closed, one got nothing | Served at once | 171 records in 35 s, 1,003 closed |
 
 The waiting Fetch is the most efficient, but it failed three cases of `HeavyClientTest`: a new connection got an empty response beside connections that had stalled for 500 ms.
-That is the protection against stalled readers, so the design was rejected. An empty cell has no result yet.
+That is the protection against stalled readers, so the design was rejected.
 Pausing the reads of producers would use the whole link. It was not built: it needs a reservation of each frame's declared size, which the first table rejects.
 
 ## The shares and the replicas
