@@ -37,16 +37,24 @@ The `leads-*.md` files have the verdicts on the other suspicions, and [changed-t
 
 ## Known issues without an expected-to-fail test
 
-The next section has the entries of docs/known-issues.md that have none. All are at the limits.
+Every other entry of docs/known-issues.md has one. An entry with several variants may have a test for only one of them.
 
-One check [was lost when tests changed](../checks/remaining-fixes-and-removed-tests.md#changed-tests): a bound on the attempts of a listing without duplicates after a restart.
+| Entry | Why it has none |
+|---|---|
+| [Q-643](../bugs/quorum/Q-643-zone-loss-at-scale.md): the duration of a zone's failover, stop and return at 1,008 brokers, `safe-to-stop --rack` there, and a suspicion at the start of an overload | They depend on real processors |
+| [R-660](../bugs/replication/R-660-uneven-leaders-after-failover.md): uneven leader traffic after a failover during a rebalance | Later runs did not reproduce it |
+| librdkafka's [`list_groups`](../checks/operations-and-connectors.md#leads) omits a stopping broker's groups | A race that the client decides, in 6 of about 5,100 calls |
+| A node of an earlier release keeps its bugs | It is no bug of this release |
 
-## Outages at the limits without a test
+These variants have none:
 
-- [Q-643](../bugs/quorum/Q-643-zone-loss-at-scale.md): the duration of a zone's failover, stop and return at 1,008 brokers, and a suspicion at the start of an overload. Both depend on real processors.
-- [R-660](../bugs/replication/R-660-uneven-leaders-after-failover.md): uneven leader traffic after a failover during a rebalance, which later runs did not reproduce.
-- A rebalance right after a burst of writes, beside an empty stock broker, needed 7 or 8 plans, with 2 to 3 times the least bytes, in 3 of 3 runs. It was not traced.
 - [D-661](../bugs/storage/D-661-one-directory-delays-others.md): a file system that blocks the query of its free space holds the threads of DescribeLogDirs, which share groups also use.
+- [R-62](../bugs/replication/R-062-isolated-leader-names-itself.md): the Java admin client, which was seen once, and ACLs that deny the brokers `Describe`.
+
+## Other gaps
+
+- One check [was lost when tests changed](../checks/remaining-fixes-and-removed-tests.md#changed-tests): a bound on the attempts of a listing without duplicates after a restart.
+- A rebalance right after a burst of writes, beside an empty stock broker, needed 7 or 8 plans, with 2 to 3 times the least bytes, in 3 of 3 runs. It was not traced.
 
 ## Known only by reading
 

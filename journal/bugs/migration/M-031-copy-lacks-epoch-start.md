@@ -42,3 +42,4 @@ every offset, which stock answers with the end of the epoch, throttled or not. I
 After the first empty response, the follower also reads that batch with replica id -3, which stock neither throttles nor limits to the high watermark (`UnthrottledReads`,
 `StockLeaderEpochsTest.needsNoThrottledRecordsIfItHasTheWholeLogOfAStockLeader` and `.detectsADivergenceWithoutTheRecordsOfAThrottledStockLeader`). That costs one request for each such partition.
 It needs `Read` on the topic. Without that, the leader logs one denial and the follower waits as before.
+Expected to fail: `StockLeaderEpochsTest.needsNoThrottledRecordsWithoutReadPermission`.

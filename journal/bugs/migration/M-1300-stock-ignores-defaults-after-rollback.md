@@ -6,3 +6,5 @@
 - **Fix:** `checkpoint` has it apply stock's rules to the broker's file and the quorum's current values. See [the decision](../../decisions/storage/rollback-dynamic-configs.md).
 - **Cost:** On a broker the command replays the metadata once more, and reads from the quorum. Without a leader it waits 5 s, warns, and checks the broker's own copy, which can be stale.
 - **Test:** `StockConfigCheckTest`, `BrokerRollbackCheckTest`.
+- **Open:** that copy passes if a rejected value was set after the broker's last fetch. The values of plug-ins, listeners and TLS are never checked; that stock rejects the two in the test is from its source.
+- **Expected to fail:** `BrokerRollbackCheckTest.refusesAStaleBrokerWithoutAQuorum` and `StockConfigCheckTest.rejectsAPlugInOrAKeyStoreThatStockCannotLoad`.

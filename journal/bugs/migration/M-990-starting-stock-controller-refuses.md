@@ -7,4 +7,4 @@
   and until then throws that exception for all but super users. It has no error code, so the client gets `UNKNOWN_SERVER_ERROR` and does not retry. The request is not executed.
 - **Why no fix exists in Towline:** Only stock nodes take part.
 - **Workaround:** Repeat the request.
-- **Test:** `StartingStockControllerTest` shows it on stock nodes only, with a former leader that restarts without a quorum. It also checks the limits of [the exemption](../../checks/chance-failures.md#a-stock-controller-that-starts).
+- **Test:** `StartingStockControllerTest` shows it on stock nodes only, in an assertion that is expected to fail, with a former leader that restarts without a quorum. It also checks the limits of [the exemption](../../checks/chance-failures.md#a-stock-controller-that-starts).

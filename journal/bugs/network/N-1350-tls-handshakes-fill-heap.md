@@ -8,3 +8,4 @@
 - **Cost:** while handshakes wait, a healthy client that pauses for over a second can be closed, and reconnects. The first rerun had 1,400 such closes, since four processes ran all clients.
 - **Remaining:** established connections are in no share. At their bound, TLS ones take three eighths of the heap, which the shares also count on. A renegotiation takes no permit.
 - **Test:** `HandshakeLimitTest`, `HandshakeQueueTest`.
+- **Expected to fail:** `ResourceBudgetTest.fitsTheAdmittedTlsConnectionsBesideFullShares`, which adds the measured size of a connection to the shares. No run has filled both.

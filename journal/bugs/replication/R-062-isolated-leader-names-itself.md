@@ -15,4 +15,7 @@
 - **Same kind, open:**
   - The leader still names itself if it reaches none of those brokers, or if ACLs deny the brokers `Describe` on the topic. It names no leader if its image lacks the
     successor's registration. DescribeTopicPartitions is unchanged.
-- **Expected to fail:** `SuccessorLookupTest.leaderThatReachesNoNodeDoesNotNameItself`.
+  - A Java admin client can stay on such a leader too. In [one run](../../checks/promise-check-0.5.0.md#leads), its `listOffsets` timed out after 60 s, although it was bootstrapped to the healthy brokers.
+    A Java consumer can stall beyond the fault ([T-1322](../transactions/T-1322-consumer-stalls-after-isolation.md)).
+  - It [keeps its producers with `acks=0`](R-1200-acks-zero-retains-memory.md#producers-of-a-leader-that-reaches-no-node), whose records its successor lacks.
+- **Expected to fail:** `SuccessorLookupTest.leaderThatReachesNoNodeDoesNotNameItself` and `IsolatedBrokerTest.deposedLeaderThatReachesNoNodeDisconnectsAProducerWithoutAcks`.

@@ -8,3 +8,4 @@
 - **Cost:** the compared segments are read from that replica twice, the first time without a throttle. Until they are fetched again, their records have one copy less.
 - **Tests:** `FullVolumeRecoveryTest.rejoinsTheIsrAfterItsOldestSegmentIsDeletedFromANearlyFullVolume`, and the two there that keep the stray. In `field/full-disk-oldest-segments-deleted`, the broker returns with 213 of 250 MB in use, 7 MB of them in strays.
 - **Open:** a segment stays if the other replica has compacted it differently or expired it, or is stock. That is [D-151](D-151-stray-without-space.md)'s limit.
+- **Expected to fail:** `FullVolumeRecoveryTest.rejoinsTheIsrOfStockReplicasWithoutTheSpaceForASecondCopy`.

@@ -30,6 +30,6 @@ Three swaps from 3.9.1 also showed a transactional offset that was deleted direc
 - **A deletion that leaves no record.** 3.9 writes only the offsets' tombstones for a group that no member has joined, as OffsetDelete does, and any tombstone expires. The log then equals one without that deletion, so no load can tell.
   The former group returns without its offsets. Expected to fail: `ReusedGroupIdTest.revivesNoGroupWhoseDeletionLeftOnlyTombstonesOfOffsets`.
 - **Records that are already in the log.** 4.4.0 fails at a consumer group that 4.0 has written over a streams group, and at the records of a group that 0.4.0 revived. No later record helps, only compaction.
-  `ReusedGroupIdTest.predictsThatOnlyAStockReleaseWithStreamsGroupsFailsAtTheirSuccessor` shows the first.
+  `ReusedGroupIdTest.predictsThatOnlyAStockReleaseWithStreamsGroupsFailsAtTheirSuccessor` shows the first. Expected to fail: `ReusedGroupIdTest.repairsTwoGroupTypesForStockBeforeCompaction`.
 - **Hidden offsets on 4.0.** A change to the streams protocol deletes the classic group, as on stock. 4.0 skips the streams group, and returns no offsets without a group. A commit or a join creates one, with all offsets.
   Writing the offsets again at that change would cancel those of open transactions. Expected to fail: `KnownStreamsRollbackBugsTest.kafka40ListsTheOffsetsOfAFormerStreamsGroup`.

@@ -10,7 +10,7 @@
 - **Cost:** one read for each loaded share partition and epoch. Stock and 0.4.0 load the negative epoch. Under a stock share coordinator, a state of epoch 0 skips records again, as in 0.4.0, if the log has grown past it:
   its summary equals that of a later reset. Repeating records remains possible if a stock or 0.4.0 leader continued in later epochs, or if a reset by 0.4.0, or by a stock coordinator that has since moved, follows the election.
 - **Test:** in `ShareLeaderStateTest`, `repeatsNoRecordOfALeaderThatContinuedInALaterEpoch`, `deliversTheRecordsBelowAResetThatPrecedesAnUncleanElection` and `startsAtTheLogEndAfterAResetBeyondIt`, and `StoredLeaderEpochsTest`.
-  Expected to fail: `KnownStockShareBugsTest.deliversTheRecordsThatReplaceLostOnesOfEpochZero`.
+  Expected to fail: `KnownStockShareBugsTest.deliversTheRecordsThatReplaceLostOnesOfEpochZero` and `ShareLeaderStateTest.deliversTheRecordsThatReplaceLostOnesAfterAWriteOfRelease04`.
 - **Later:** a state that a current leader has written to a current coordinator [has the log's epochs](../../decisions/coordinators/share-log-epochs.md), and needs none of these rules.
 - **No fix exists under a stock share coordinator.** Take a reset to offset 1 and an unclean election that loses offset 0, in either order, and then two new records. A group that was reset before the election must get both, and one that was reset after it only the second.
   A stock coordinator stores the leader epoch 0 for both, and no API of it returns a time. No Towline broker takes part in the reset, and the log is the same. So any leader answers one of the two wrongly.

@@ -308,6 +308,18 @@ class ReusedGroupIdTest {
     assertThat(canStockReplay(/* skipsStreamsGroups= */ false)).isFalse();
   }
 
+  // Expected to fail: journal/bugs/transactions/T-1100-second-swap-revives-groups.md
+  @Test
+  void repairsTwoGroupTypesForStockBeforeCompaction() {
+    writeGroup("streams");
+    writeGroup("consumer");
+
+    harness.failOver();
+
+    boolean canReplay = canStockReplay(/* skipsStreamsGroups= */ false);
+    assertThatThrownBy(() -> assertThat(canReplay).isTrue()).isInstanceOf(AssertionError.class);
+  }
+
   @ParameterizedTest
   @CsvSource({"consumer, classic", "consumer, consumer", "streams, classic", "streams, streams"})
   void writesARepairThatStockReplaysAfterCompaction(String formerType, String lastType) {

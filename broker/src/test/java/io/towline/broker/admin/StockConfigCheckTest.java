@@ -1,6 +1,7 @@
 package io.towline.broker.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.config.Config;
 import io.towline.metadata.ConfigResource;
@@ -146,6 +147,19 @@ class StockConfigCheckTest {
         .isEqualTo("4.4");
     assertThat(listRejectingReleases(FILE, snapshot, createImage("num.replica.fetchers=2", "")))
         .isEmpty();
+  }
+
+  // Expected to fail: journal/bugs/migration/M-1300-stock-ignores-defaults-after-rollback.md
+  @ParameterizedTest
+  @CsvSource({
+    "metric.reporters=missing.Reporter, ''",
+    "'', listener.name.client.ssl.keystore.location=/missing.jks"
+  })
+  void rejectsAPlugInOrAKeyStoreThatStockCannotLoad(String defaults, String ownValues) {
+    String releases =
+        listRejectingReleases(FILE, MetadataImage.EMPTY, createImage(defaults, ownValues));
+
+    assertThatThrownBy(() -> assertThat(releases).isNotEmpty()).isInstanceOf(AssertionError.class);
   }
 
   private static List<String> listRejectedValues(Config file, String defaults) {

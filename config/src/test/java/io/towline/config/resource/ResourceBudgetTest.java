@@ -1,6 +1,7 @@
 package io.towline.config.resource;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
@@ -9,13 +10,8 @@ class ResourceBudgetTest {
   @Test
   void leavesTheMetadataAndTheReplicasTheirShareOfTheHeap() {
     ResourceBudget budget = ResourceBudget.createForProcess();
-    long assignedBytes =
-        Arrays.stream(MemoryOwner.values())
-            .filter(owner -> owner != MemoryOwner.LARGE_BATCHES)
-            .mapToLong(owner -> budget.getPool(owner).getLimitBytes())
-            .sum();
     long heapBytes = Runtime.getRuntime().maxMemory();
-    assertThat(assignedBytes)
+    assertThat(sumHeapPoolBytes(budget))
         .isBetween(1L, heapBytes - heapBytes / ResourceBudget.METADATA_SHARE_DIVISOR);
   }
 
@@ -50,5 +46,28 @@ class ResourceBudgetTest {
     var budget = new ResourceBudget(4L << 30, 4L << 30, 1 << 20);
     assertThat(budget.getClientDescriptorCount()).isGreaterThan(50_000);
     assertThat(budget.getMaxHandshakeCount()).isEqualTo(16_384);
+  }
+
+  // Expected to fail: journal/bugs/network/N-1350-tls-handshakes-fill-heap.md
+  @Test
+  void fitsTheAdmittedTlsConnectionsBesideFullShares() {
+    long heapBytes = 256 << 20;
+    // The size of an idle TLS connection in docs/reference/limits.md.
+    long connectionBytes = 9 << 10;
+    var budget = new ResourceBudget(heapBytes, heapBytes, 1 << 20);
+    long usedBytes =
+        sumHeapPoolBytes(budget)
+            + heapBytes / ResourceBudget.METADATA_SHARE_DIVISOR
+            + budget.getClientDescriptorCount() * connectionBytes;
+
+    assertThatThrownBy(() -> assertThat(usedBytes).isLessThanOrEqualTo(heapBytes))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private static long sumHeapPoolBytes(ResourceBudget budget) {
+    return Arrays.stream(MemoryOwner.values())
+        .filter(owner -> owner != MemoryOwner.LARGE_BATCHES)
+        .mapToLong(owner -> budget.getPool(owner).getLimitBytes())
+        .sum();
   }
 }

@@ -3,6 +3,7 @@ package io.towline.simulator.cluster;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.broker.partition.PartitionId;
 import io.towline.config.resource.MemoryOwner;
@@ -21,10 +22,12 @@ import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.message.share.AcknowledgedTopic;
 import io.towline.protocol.message.share.AcknowledgementBatch;
 import io.towline.protocol.message.share.AlterShareGroupOffsetsRequest;
+import io.towline.protocol.message.share.ReadShareGroupStateSummaryRequest;
 import io.towline.protocol.message.share.ShareAcknowledgeRequest;
 import io.towline.protocol.message.share.ShareFetchRequest;
 import io.towline.protocol.message.share.ShareFetchRequestBuilder;
 import io.towline.protocol.message.share.ShareFetchResponse;
+import io.towline.protocol.message.share.WriteShareGroupStateRequest;
 import io.towline.protocol.message.share.WriteShareGroupStateResponse;
 import io.towline.protocol.message.topic.AlterPartitionReassignmentsRequest;
 import io.towline.protocol.message.topic.CreateTopicsRequest;
@@ -113,6 +116,49 @@ class ShareLeaderStateTest {
     fixture.restartBrokers();
 
     assertThat(waitForValues("second")).containsExactly(100L, 101L, 102L, 103L, 104L);
+  }
+
+  // Expected to fail: journal/bugs/transactions/T-540-restart-of-share-position.md
+  @Test
+  void deliversTheRecordsThatReplaceLostOnesAfterAWriteOfRelease04() {
+    fixture.scheduler.runFor(1_000);
+    cluster.getQuorum().getNode(FOLLOWER_ID).kill();
+    produceValues(3, 3);
+    resetGroup(GROUP, 6);
+    assertThat(fetchValues(connectLeader(), createFetch(GROUP, "first", 0))).isEmpty();
+    fixture.scheduler.runFor(10_000);
+    writeStateWithoutLogEpochs();
+    electFollower();
+    produceValues(100, 5);
+    fixture.scheduler.runFor(10_000);
+    fixture.restartBrokers();
+    List<Long> values = waitForValues("second");
+
+    assertThat(values).endsWith(103L, 104L);
+    assertThatThrownBy(() -> assertThat(values).containsExactly(100L, 101L, 102L, 103L, 104L))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /** Stores the position of {@link #GROUP} again, as a leader of release 0.4.0 does. */
+  private void writeStateWithoutLogEpochs() {
+    QuorumNode coordinator = cluster.getQuorum().getNode(findStateCoordinatorId(GROUP));
+    var query =
+        new ReadShareGroupStateSummaryRequest.Topic(
+            id.topicId(), List.of(new ReadShareGroupStateSummaryRequest.Partition(0, -1)));
+    var state =
+        fixture
+            .callNode(coordinator, new ReadShareGroupStateSummaryRequest(GROUP, List.of(query)))
+            .results()
+            .getFirst()
+            .partitions()
+            .getFirst();
+    var update =
+        new WriteShareGroupStateRequest.Partition(
+            0, state.stateEpoch(), state.leaderEpoch(), state.startOffset(), 0, List.of());
+    var topic = new WriteShareGroupStateRequest.Topic(id.topicId(), List.of(update));
+    var response =
+        fixture.callNode(coordinator, new WriteShareGroupStateRequest(GROUP, List.of(topic)));
+    assertThat(response.results().getFirst().partitions().getFirst().errorCode()).isZero();
   }
 
   /** T-385: the first leader's log lacks the epoch in which the group has consumed. */
@@ -542,17 +588,19 @@ class ShareLeaderStateTest {
   }
 
   private String findGroupWithRemoteState() {
-    Topic stateTopic =
-        requireNonNull(cluster.getHistory().getLatestImage().getTopic(ShareCoordinator.TOPIC));
     return IntStream.iterate(0, number -> number + 1)
         .mapToObj(number -> "group-" + number)
-        .filter(groupId -> {
-          String key = new ShareKey(groupId, id.topicId(), 0).toCoordinatorKey();
-          int index = Coordinator.getPartitionIndex(key, stateTopic.partitionCount());
-          return stateTopic.requirePartition(index).leader() != FIRST_LEADER_ID;
-        })
+        .filter(groupId -> findStateCoordinatorId(groupId) != FIRST_LEADER_ID)
         .findFirst()
         .orElseThrow();
+  }
+
+  private int findStateCoordinatorId(String groupId) {
+    Topic stateTopic =
+        requireNonNull(cluster.getHistory().getLatestImage().getTopic(ShareCoordinator.TOPIC));
+    String key = new ShareKey(groupId, id.topicId(), 0).toCoordinatorKey();
+    int index = Coordinator.getPartitionIndex(key, stateTopic.partitionCount());
+    return stateTopic.requirePartition(index).leader();
   }
 
   private PartitionId createLetterTopic(String name, int... brokerIds) {

@@ -4,6 +4,7 @@ import static io.towline.simulator.dataplane.FullDiskTest.getStore;
 import static io.towline.simulator.dataplane.FullDiskTest.limitCapacity;
 import static io.towline.simulator.dataplane.FullDiskTest.writeForeignFile;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.protocol.ErrorCode;
 import io.towline.storage.log.PartitionLog;
@@ -85,6 +86,17 @@ class FullVolumeRecoveryTest {
 
     assertThat(cluster.getPartition().isr()).contains(3);
     assertThat(follower.readLog()).hasSize(120);
+  }
+
+  // Expected to fail: journal/bugs/storage/D-651-deleted-segments-fill-volume.md
+  @Test
+  void rejoinsTheIsrOfStockReplicasWithoutTheSpaceForASecondCopy() throws IOException {
+    restartWithoutOldestSegment(800_000);
+    // A copy without reliable gaps is that of a stock replica.
+    runWithCopy(this::readFromLeader);
+
+    assertThatThrownBy(() -> assertThat(cluster.getPartition().isr()).contains(3))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

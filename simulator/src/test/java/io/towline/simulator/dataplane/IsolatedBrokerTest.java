@@ -1,6 +1,7 @@
 package io.towline.simulator.dataplane;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.config.resource.MemoryPool;
 import io.towline.network.RequestMemory;
@@ -108,6 +109,23 @@ class IsolatedBrokerTest {
     assertThat(cluster.awaitError(earlier)).isEqualTo(ErrorCode.NONE);
     assertThat(cluster.awaitError(later)).isEqualTo(ErrorCode.NONE);
     assertThat(leader.readLog()).containsExactly("a", "b", "c", "d");
+  }
+
+  // Expected to fail: journal/bugs/replication/R-062-isolated-leader-names-itself.md
+  @Test
+  void deposedLeaderThatReachesNoNodeDisconnectsAProducerWithoutAcks() throws IOException {
+    ScriptedBroker former = isolateLeader();
+    former.isMetadataDelayed = true;
+    cluster.electLeader(2, 2, 3);
+    cluster.runFor(4_000);
+    assertThat(former.getReplica(0).getLeadership().isIsolatedLeader()).isTrue();
+
+    // Only an error closes the connection, which makes the producer refresh its metadata.
+    ErrorCode error = cluster.awaitError(former.produce(0, Batches.createBatch("b")));
+
+    assertThat(cluster.getBroker(2).readLog()).containsExactly("a");
+    assertThatThrownBy(() -> assertThat(error).isNotEqualTo(ErrorCode.NONE))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -20,6 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Broker 3 copies a log in which stock's compaction has removed the first batch of an epoch. */
 class StockLeaderEpochsTest {
+  private static final int MAX_WITHHELD_COUNT = 100;
+
   private final ScriptedCluster cluster = ScriptedCluster.createWithTopic(1);
   private final ScriptedBroker first = cluster.getBroker(1);
   private final ScriptedBroker third = cluster.getBroker(3);
@@ -85,21 +87,52 @@ class StockLeaderEpochsTest {
 
   @Test
   void needsNoThrottledRecordsIfItHasTheWholeLogOfAStockLeader() throws IOException {
+    int withheldCount = restartBesideThrottledLeader(/* readableOffset= */ 1);
+
+    assertThat(withheldCount).isLessThan(MAX_WITHHELD_COUNT);
+    assertThat(cluster.getPartition().isr()).contains(1);
+  }
+
+  // Expected to fail: journal/bugs/migration/M-031-copy-lacks-epoch-start.md
+  @Test
+  void needsNoThrottledRecordsWithoutReadPermission() throws IOException {
+    // The unthrottled read of the last batch gets no records, as without Read on the topic.
+    int withheldCount = restartBesideThrottledLeader(/* readableOffset= */ 0);
+
+    assertThatThrownBy(() -> assertThat(withheldCount).isLessThan(MAX_WITHHELD_COUNT))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /**
+   * Returns the number of responses whose records the throttle has withheld. An unthrottled read
+   * returns only the batch at {@code readableOffset}.
+   */
+  private int restartBesideThrottledLeader(long readableOffset) throws IOException {
     cluster.writeAndCommit("common");
     cluster.writeAndCommit("latest");
     cluster.setTopicConfig("cleanup.policy", "compact");
     first.losePower();
     cluster.electLeader(2, 2);
     cluster.registerAsStock(2);
-    ByteBuffer lastBatch = cluster.getBroker(2).getReplica(0).getLog().read(1, 2, 1, true);
-    first.stockLeaderTail = new StockLeaderTail(RecordBatch.wrap(lastBatch));
+    ByteBuffer batch =
+        cluster
+            .getBroker(2)
+            .getReplica(0)
+            .getLog()
+            .read(readableOffset, readableOffset + 1, 1, true);
+    first.stockLeaderTail = new StockLeaderTail(RecordBatch.wrap(batch));
+    var withheldCount = new AtomicInteger();
     first.responseEditor =
-        response -> new FetchResponseBuilder.Partition(response).setRecords(Records.EMPTY).build();
+        response ->
+            requireNonNullElse(response.records(), Records.EMPTY).toBuffer().hasRemaining()
+                    && withheldCount.incrementAndGet() < MAX_WITHHELD_COUNT
+                ? new FetchResponseBuilder.Partition(response).setRecords(Records.EMPTY).build()
+                : response;
     cluster.start(1);
     cluster.runFor(2 * ScriptedCluster.MAX_LAG_MS);
 
     assertThat(first.readLog()).containsExactly("common", "latest");
-    assertThat(cluster.getPartition().isr()).contains(1);
+    return withheldCount.get();
   }
 
   @Test

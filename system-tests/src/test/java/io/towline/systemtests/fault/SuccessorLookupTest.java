@@ -8,6 +8,7 @@ import io.towline.protocol.ErrorCode;
 import io.towline.protocol.Records;
 import io.towline.protocol.Uuid;
 import io.towline.protocol.message.client.MetadataRequest;
+import io.towline.protocol.message.client.MetadataResponse;
 import io.towline.protocol.message.data.ProduceRequest;
 import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.testkit.Cluster;
@@ -27,16 +28,21 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A producer whose only connection is to a leader that reaches no controller. */
+/** A client whose only connection is to a leader that reaches no controller. */
 @NeedsCompiler
 class SuccessorLookupTest {
   private static final String TOPIC = "events";
+  private static final TopicPartition PARTITION = new TopicPartition(TOPIC, 0);
 
   @Test
   void isolatedLeaderReportsItsSuccessor(@TempDir Path directory) throws Exception {
@@ -101,18 +107,78 @@ class SuccessorLookupTest {
       startWithTopic(cluster);
       Node former = cluster.getNode(101);
       cluster.waitUntil("the first leader", () -> fetchLeaderId(former) == former.getId());
-      var links = new HashSet<ProxyNetwork.Link>();
-      for (Node node : cluster.getNodes()) {
-        links.add(new ProxyNetwork.Link(node, former));
-        links.add(new ProxyNetwork.Link(former, node));
-      }
-      network.addImpairment(new ProxyNetwork.Impairment(links, Optional.empty()));
+      network.addImpairment(createIsolation(cluster, former));
       cluster.waitUntil("a successor", () -> fetchLeaderId(cluster.getNode(102)) > former.getId());
       int leaderId = fetchLeaderId(former);
 
       assertThatThrownBy(() -> assertThat(leaderId).isNotEqualTo(former.getId()))
           .isInstanceOf(AssertionError.class);
     }
+  }
+
+  // Expected to fail: journal/bugs/transactions/T-1322-consumer-stalls-after-isolation.md
+  @Test
+  void consumerWithASuccessorsEpochResumesAfterTheIsolation(@TempDir Path directory)
+      throws Exception {
+    try (Cluster cluster = formatCluster(directory);
+        var network = new ProxyNetwork(cluster)) {
+      startWithTopic(cluster);
+      Node former = cluster.getNode(101);
+      Node peer = cluster.getNode(102);
+      cluster.waitUntil("the first leader", () -> fetchLeaderId(former) == former.getId());
+      try (var consumer = createConsumer(former)) {
+        // This opens its only connection, which it then prefers for Metadata requests.
+        consumer.endOffsets(List.of(PARTITION));
+        ProxyNetwork.Impairment isolation = createIsolation(cluster, former);
+        network.addImpairment(isolation);
+        cluster.waitUntil("a successor", () -> fetchLeaderId(peer) > former.getId());
+        var position =
+            new OffsetAndMetadata(0, Optional.of(fetchPartition(peer).leaderEpoch()), "");
+        consumer.assign(List.of(PARTITION));
+        // Only the second call leaves the position without a leader, as a committed offset does.
+        consumer.seek(PARTITION, position);
+        consumer.seek(PARTITION, position);
+        for (int count = 0; count < 10; count++) {
+          consumer.poll(Duration.ofMillis(100));
+          // Its response follows that of any pending Metadata request on the connection.
+          consumer.listTopics();
+        }
+
+        network.removeImpairment(isolation);
+        cluster.waitUntil(
+            "the successor's epoch",
+            () -> fetchPartition(former).leaderEpoch() >= position.leaderEpoch().orElseThrow());
+        try (var producer = createProducer(peer);
+            var control = createConsumer(former)) {
+          producer.send(new ProducerRecord<>(TOPIC, "first")).get();
+          control.assign(List.of(PARTITION));
+          control.seek(PARTITION, position);
+          cluster.waitUntil("a record", () -> !control.poll(Duration.ofMillis(100)).isEmpty());
+        }
+        int recordCount = consumer.poll(Duration.ofSeconds(3)).count();
+
+        assertThatThrownBy(() -> assertThat(recordCount).isOne())
+            .isInstanceOf(AssertionError.class);
+      }
+    }
+  }
+
+  private static ProxyNetwork.Impairment createIsolation(Cluster cluster, Node broker) {
+    var links = new HashSet<ProxyNetwork.Link>();
+    for (Node node : cluster.getNodes()) {
+      links.add(new ProxyNetwork.Link(node, broker));
+      links.add(new ProxyNetwork.Link(broker, node));
+    }
+    return new ProxyNetwork.Impairment(links, Optional.empty());
+  }
+
+  private static KafkaConsumer<String, String> createConsumer(Node broker) {
+    return new KafkaConsumer<>(
+        // Telemetry could open a connection to another broker.
+        Map.<String, Object>of(
+            "bootstrap.servers", broker.getAddress(), "enable.metrics.push", false),
+        new StringDeserializer(),
+        new StringDeserializer());
   }
 
   private static KafkaProducer<String, String> createProducer(Node broker) {
@@ -152,11 +218,15 @@ class SuccessorLookupTest {
   }
 
   private static int fetchLeaderId(Node broker) throws IOException {
+    return fetchPartition(broker).leaderId();
+  }
+
+  private static MetadataResponse.Partition fetchPartition(Node broker) throws IOException {
     var request =
         new MetadataRequest(
             List.of(new MetadataRequest.Topic(Uuid.ZERO, TOPIC)), false, false, false);
     try (var connection = new WireConnection(broker)) {
-      return connection.send(request, 12).topics().getFirst().partitions().getFirst().leaderId();
+      return connection.send(request, 12).topics().getFirst().partitions().getFirst();
     }
   }
 }

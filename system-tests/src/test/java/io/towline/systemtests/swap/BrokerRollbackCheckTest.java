@@ -1,6 +1,7 @@
 package io.towline.systemtests.swap;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.towline.testkit.AdminOperations;
 import io.towline.testkit.ChildProcess;
@@ -22,11 +23,7 @@ class BrokerRollbackCheckTest {
   @Test
   void refusesABrokerUntilStockAcceptsItsConfigsAndDirectories(@TempDir Path directory)
       throws Exception {
-    try (Cluster cluster =
-            new ClusterBuilder(directory)
-                .addControllers(1, Distribution.TOWLINE)
-                .addBrokers(1, Distribution.TOWLINE)
-                .start();
+    try (Cluster cluster = startCluster(directory);
         Admin admin = cluster.createControllerAdmin(cluster.getBootstrapControllers())) {
       Node broker = cluster.getBrokers().getFirst();
       broker.kill();
@@ -46,6 +43,31 @@ class BrokerRollbackCheckTest {
       AdminOperations.setConfig(admin, DEFAULTS, "num.replica.fetchers", "2");
       runCheckpoint(broker).requireSuccess();
     }
+  }
+
+  // Expected to fail: journal/bugs/migration/M-1300-stock-ignores-defaults-after-rollback.md
+  @Test
+  void refusesAStaleBrokerWithoutAQuorum(@TempDir Path directory) throws Exception {
+    try (Cluster cluster = startCluster(directory);
+        Admin admin = cluster.createControllerAdmin(cluster.getBootstrapControllers())) {
+      Node broker = cluster.getBrokers().getFirst();
+      broker.kill();
+      AdminOperations.setConfig(admin, DEFAULTS, "num.replica.fetchers", "4");
+      cluster.getControllers().getFirst().kill();
+
+      ChildProcess.Result result = runCheckpoint(broker);
+
+      assertThat(result.output()).contains("latest dynamic broker configs were not checked");
+      assertThatThrownBy(() -> assertThat(result.exitStatus()).isNotZero())
+          .isInstanceOf(AssertionError.class);
+    }
+  }
+
+  private static Cluster startCluster(Path directory) throws Exception {
+    return new ClusterBuilder(directory)
+        .addControllers(1, Distribution.TOWLINE)
+        .addBrokers(1, Distribution.TOWLINE)
+        .start();
   }
 
   private static ChildProcess.Result runCheckpoint(Node node) {

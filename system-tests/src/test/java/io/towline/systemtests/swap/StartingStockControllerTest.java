@@ -55,6 +55,7 @@ class StartingStockControllerTest {
       // Without a quorum, it learns no high watermark and loads no ACL.
       leader.start();
       cluster.waitForLogText(leader, "Kafka Server started");
+      // Expected to fail: journal/bugs/migration/M-990-starting-stock-controller-refuses.md
       assertThatThrownBy(creation::apply).hasCauseInstanceOf(UnknownServerException.class);
       assertThat(refusals.countRefusals(TOPIC)).isOne();
       assertThat(countAttempts(refusals, TOPIC)).as("with one logged refusal").isEqualTo(2);
