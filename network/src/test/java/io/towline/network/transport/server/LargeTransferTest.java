@@ -101,6 +101,19 @@ class LargeTransferTest {
   @ParameterizedTest
   @CsvSource({"200, younger", "6000, older"})
   void closesTheYoungerIncompleteRequestUnlessTheOlderHasStalled(int delayMs, String expectedName) {
+    assertThat(listEvictedRequests(delayMs)).containsExactly(expectedName);
+  }
+
+  // Expected to fail: journal/bugs/network/N-1331-consumers-evict-each-other.md
+  @Test
+  void closesNoIncompleteRequestThatStillAdvances() {
+    List<String> evictedNames = listEvictedRequests(200);
+
+    assertThatThrownBy(() -> assertThat(evictedNames).isEmpty()).isInstanceOf(AssertionError.class);
+  }
+
+  /** Requests memory beside two incomplete requests that started {@code delayMs} apart. */
+  private List<String> listEvictedRequests(int delayMs) {
     var evictedNames = new ArrayList<String>();
     var frames = new ArrayList<RequestFrameBuffer>();
     for (String name : List.of("older", "younger")) {
@@ -112,8 +125,8 @@ class LargeTransferTest {
 
     second.reserve(MIB);
 
-    assertThat(evictedNames).containsExactly(expectedName);
     frames.forEach(RequestFrameBuffer::clear);
+    return evictedNames;
   }
 
   @ParameterizedTest
