@@ -174,6 +174,11 @@ final class CommittedOffsets {
     }
   }
 
+  /** Applies {@link #rewriteOffset} to each committed offset of {@code groupId}. */
+  void rewriteOffsets(String groupId) {
+    getOffsets(groupId).keySet().forEach(this::rewriteOffset);
+  }
+
   private void writeOffset(OffsetKey key, OffsetValue value) {
     context.write(
         value.expireTimestamp() < 0 ? RecordType.OFFSET : RecordType.EXPIRING_OFFSET, key, value);

@@ -116,6 +116,9 @@ public final class GroupShard implements Shard {
       classic.persistGroup();
     }
     host.flushIfFull();
+    // Stock creates a group for an earlier offset, and compaction can drop each tombstone of the
+    // repair that deletes it. Such a compaction also drops an offset that is written again.
+    offsets.rewriteOffsets(reusedId.groupId());
   }
 
   public ConsumerGroups getConsumerGroups() {

@@ -22,6 +22,7 @@ import io.towline.coordinator.record.TargetAssignmentValue;
 import io.towline.coordinator.record.TargetEpochValue;
 import io.towline.coordinator.shard.Coordinator;
 import io.towline.protocol.message.group.ListGroupsResponse;
+import io.towline.protocol.message.group.OffsetCommitRequest;
 import io.towline.protocol.message.streams.Topology;
 import io.towline.protocol.record.RecordBatch;
 import io.towline.protocol.record.RecordCursor;
@@ -44,15 +45,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReusedGroupIdTest {
   private static final GroupKey KEY = new GroupKey(GROUP);
 
+  private static final List<String> TYPES = List.of("classic", "consumer", "share", "streams");
+
   private record EncodedRecord(ByteBuffer key, @Nullable ByteBuffer value) {}
 
   private final CoordinatorHarness harness = new CoordinatorHarness();
 
   static Stream<Arguments> listTypePairs() {
-    List<String> types = List.of("classic", "consumer", "share", "streams");
-    return types.stream()
+    return TYPES.stream()
         .flatMap(former ->
-            types.stream()
+            TYPES.stream()
                 .filter(type -> !type.equals(former))
                 .map(type -> Arguments.of(former, type)));
   }
@@ -105,7 +107,7 @@ class ReusedGroupIdTest {
 
     harness.failOver();
 
-    assertThat(describeLastBatch()).containsExactly("-2", "-6", "-3", "+2");
+    assertThat(describeLastBatch()).containsExactly("-2", "-6", "-3", "+2", "+1");
     assertThat(harness.fetchOffset()).isCompletedWithValue(7L);
   }
 
@@ -172,7 +174,7 @@ class ReusedGroupIdTest {
 
     harness.failOver();
 
-    assertThat(describeLastBatch()).containsExactly("-2", "-6", "-3", "-11", "-15", "+2");
+    assertThat(describeLastBatch()).containsExactly("-2", "-6", "-3", "-11", "-15", "+2", "+1");
     assertThat(canStockReplay(/* skipsStreamsGroups= */ false)).isTrue();
     assertThat(canStockReplayAfterCompaction()).isTrue();
     int batchCount = harness.getBatches().size();
@@ -204,7 +206,7 @@ class ReusedGroupIdTest {
 
     harness.failOver();
 
-    assertThat(describeLastBatch()).contains("-" + getGroupRecordType(type).code()).endsWith("+2");
+    assertThat(describeLastBatch()).contains("-" + getGroupRecordType(type).code()).endsWith("+2", "+1");
     assertThat(listGroupTypes()).containsExactly("classic");
     assertThat(harness.fetchOffset()).isCompletedWithValue(7L);
   }
@@ -336,6 +338,108 @@ class ReusedGroupIdTest {
     assertThat(canStockReplayAfterCompaction()).isTrue();
   }
 
+  static List<Arguments> listGroupHistories() {
+    var histories = new ArrayList<Arguments>();
+    for (String formerType : List.of("consumer", "share", "streams")) {
+      for (String successor : List.of("offsets", "deleted", "classic", "consumer", "streams")) {
+        if (successor.equals(formerType)
+            || (successor.equals("offsets") && !formerType.equals("share"))) {
+          continue;
+        }
+        for (String first : TYPES) {
+          for (String second : TYPES) {
+            for (String third : TYPES) {
+              histories.add(Arguments.of(formerType, successor, List.of(first, second, third)));
+            }
+          }
+        }
+      }
+    }
+    return histories;
+  }
+
+  @ParameterizedTest
+  @MethodSource("listGroupHistories")
+  void writesARepairThatStockReplaysAfterAnyLaterGroupsAndCompaction(
+      String formerType, String successor, List<String> laterTypes) {
+    writeGroup(formerType);
+    writeMemberTombstone(formerType);
+    int formerEndIndex = listRecords().size();
+    writeOffset();
+    if (successor.equals("deleted")) {
+      deleteGroup("classic");
+    } else if (!successor.equals("offsets")) {
+      writeGroup(successor);
+    }
+    boolean wasReplayable = canStockReplay(/* skipsStreamsGroups= */ false);
+    int repairStartIndex = listRecords().size();
+
+    harness.failOver();
+
+    assertThat(harness.fetchOffset()).isCompletedWithValue(7L);
+    int repairEndIndex = listRecords().size();
+    String currentType = TYPES.contains(successor) ? successor : "classic";
+    for (String laterType : laterTypes) {
+      if (laterType.equals("share")) {
+        harness.writeRecord(RecordType.OFFSET, new OffsetKey(GROUP, TOPIC, 0), null);
+      }
+      deleteGroup(currentType);
+      writeGroup(laterType);
+      currentType = laterType;
+    }
+    assertThat(canStockReplay(/* skipsStreamsGroups= */ false)).isEqualTo(wasReplayable);
+    // Without the former group and its repair, stock also fails after some repeated changes between
+    // the consumer and streams types.
+    List<EncodedRecord> records = listRecords();
+    var baselineRecords = new ArrayList<>(records.subList(formerEndIndex, repairStartIndex));
+    baselineRecords.addAll(records.subList(repairEndIndex, records.size()));
+    for (int dirtyCount = 0; dirtyCount <= records.size() - repairEndIndex; dirtyCount++) {
+      if (canStockReplayAfterCompaction(baselineRecords, dirtyCount)) {
+        assertThat(canStockReplayAfterCompaction(records, dirtyCount))
+            .as("dirtyCount %d", dirtyCount)
+            .isTrue();
+      } else {
+        assertThat(laterTypes).contains("consumer", "streams");
+      }
+    }
+  }
+
+  @Test
+  void keepsTheOffsetOfATransactionThatIsOpenAtARepair() {
+    repairShareGroupDuringTransaction();
+
+    harness.writeMarker(1, true);
+    harness.failOver();
+
+    assertThat(harness.fetchOffset()).isCompletedWithValue(9L);
+  }
+
+  // Expected to fail: journal/bugs/transactions/T-1380-compacted-repair-of-share-group.md
+  @Test
+  void writesARepairThatStockReplaysAfterTheOffsetOfAnOpenTransaction() {
+    repairShareGroupDuringTransaction();
+    harness.writeMarker(1, true);
+
+    deleteGroup("classic");
+    writeGroup("consumer");
+
+    boolean isReplayable = canStockReplayAfterCompaction();
+    assertThatThrownBy(() -> assertThat(isReplayable).isTrue()).isInstanceOf(AssertionError.class);
+  }
+
+  private void repairShareGroupDuringTransaction() {
+    // The harness's shard has not loaded these records, so it accepts the commit as 3.9 would.
+    writeShareGroupWithState();
+    writeOffset();
+    var topic =
+        new OffsetCommitRequest.Topic(
+            TOPIC, TOPIC_ID, List.of(new OffsetCommitRequest.Partition(0, 9, -1, null)));
+    var request = new OffsetCommitRequest(GROUP, -1, "", null, -1, List.of(topic));
+    assertThat(harness.commitInTransaction(request, 1, 1)).isCompleted();
+    harness.failOver();
+    assertThat(describeLastBatch()).contains("-11").doesNotContain("+1");
+  }
+
   @Test
   void predictsThatATombstoneGivesItsTypeToTheGroupOfAnOffset() {
     writeOffset();
@@ -362,16 +466,26 @@ class ReusedGroupIdTest {
   }
 
   private boolean canStockReplayAfterCompaction() {
+    return canStockReplayAfterCompaction(listRecords(), 0);
+  }
+
+  /** The compaction covers all but the last {@code dirtyCount} records. */
+  private static boolean canStockReplayAfterCompaction(
+      List<EncodedRecord> records, int dirtyCount) {
+    int endIndex = records.size() - dirtyCount;
     var latestRecords = new LinkedHashMap<ByteBuffer, EncodedRecord>();
-    listRecords().forEach(record -> latestRecords.putLast(record.key(), record));
+    records.subList(0, endIndex).forEach(record -> latestRecords.putLast(record.key(), record));
     var replay = new StockGroupReplay(/* skipsStreamsGroups= */ false);
-    return latestRecords.values().stream()
+    return Stream.concat(latestRecords.values().stream(), records.stream().skip(endIndex))
         .allMatch(record -> replay.tryReplayRecord(record.key(), record.value()));
   }
 
   private List<EncodedRecord> listRecords() {
     var records = new ArrayList<EncodedRecord>();
     for (RecordBatch batch : harness.getBatches()) {
+      if (batch.isControl()) {
+        continue;
+      }
       for (RecordCursor record = batch.openCursor(); record.next(); ) {
         records.add(new EncodedRecord(record.key(), record.value()));
       }
@@ -381,7 +495,11 @@ class ReusedGroupIdTest {
 
   private void writeMemberTombstone(String type) {
     RecordType<MemberKey, ?> recordType =
-        type.equals("streams") ? RecordType.STREAMS_MEMBER : RecordType.MEMBER;
+        switch (type) {
+          case "streams" -> RecordType.STREAMS_MEMBER;
+          case "share" -> RecordType.SHARE_MEMBER;
+          default -> RecordType.MEMBER;
+        };
     harness.writeRecord(recordType, new MemberKey(GROUP, "member"), null);
   }
 
@@ -413,6 +531,16 @@ class ReusedGroupIdTest {
             RecordType.STREAMS_EPOCH, KEY, new StreamsEpochValue(1, 0, -1, null, -1, -1));
       }
     }
+  }
+
+  private void deleteGroup(String type) {
+    if (type.equals("consumer")) {
+      harness.writeRecord(RecordType.TARGET_EPOCH, KEY, null);
+    } else if (type.equals("streams")) {
+      harness.writeRecord(RecordType.STREAMS_TARGET_EPOCH, KEY, null);
+      harness.writeRecord(RecordType.STREAMS_TOPOLOGY, KEY, null);
+    }
+    harness.writeRecord(getGroupRecordType(type), KEY, null);
   }
 
   private void writeShareGroupWithState() {
