@@ -12,7 +12,7 @@ The earlier build is a21d97695, which has none of the three. Each case ran once,
 - **Cause:** the conversion supersedes the repair's classic and consumer tombstones, so a share tombstone meets the group that stock creates for the offset. Without 0.4.0 the case passes, since the load writes the offsets of 3.9.1 again after the repair.
 - **Runs:** 2 of 2 failed, for all 12 such groups. The control without compaction passed. With 0.4.0 in place of the upgrade, every partition loaded.
   The earlier build fails only if a member joined on 3.9.1. Commit e62660f59 extends that to ids with only offsets, which stock hid before.
-- **Left to try:** write the offsets again after a repair, or start a share group's repair with the streams tombstones too.
+- **Fix:** [T-1380](../bugs/transactions/T-1380-compacted-repair-of-share-group.md) writes the offsets again after a repair.
 
 ## Cases
 
@@ -38,6 +38,6 @@ The earlier build is a21d97695, which has none of the three. Each case ran once,
 ## Leads
 
 - `checkpoint` replays the log as it is, so it cannot predict a failure that needs later compaction.
-- A group that goes from KIP-848 through classic to streams and back can leave tombstones of two types after one offset, without any rollback. T-1191 states that limit, but the known issue names only records of 4.0 and 0.4.0.
+- A group that goes from KIP-848 through classic to streams and back can leave tombstones of two types after one offset, without any rollback. T-1191 states that limit, and it is a known issue.
 - In a rolling upgrade, a 0.4.0 broker that inherits more ids than it would admit could refuse the transactions of existing ids too.
 - Clock steps with idle ids, and a repair below the minimum ISR, were not tested.

@@ -206,7 +206,9 @@ class ReusedGroupIdTest {
 
     harness.failOver();
 
-    assertThat(describeLastBatch()).contains("-" + getGroupRecordType(type).code()).endsWith("+2", "+1");
+    assertThat(describeLastBatch())
+        .contains("-" + getGroupRecordType(type).code())
+        .endsWith("+2", "+1");
     assertThat(listGroupTypes()).containsExactly("classic");
     assertThat(harness.fetchOffset()).isCompletedWithValue(7L);
   }
