@@ -3,6 +3,7 @@ package io.towline.simulator.dataplane;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchIOException;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.towline.broker.manager.DataPlane;
@@ -34,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -101,6 +103,196 @@ class CompactedRepairTest {
         assertThat(readTable(id)).as("broker %d, step %d", id, step).isEqualTo(expectedTable);
       }
     }
+  }
+
+  /**
+   * One replica has damage in many segments. Reads find it in any order, and each attempt has other
+   * peers, which may fail at any read. A peer compacts again before the last attempts (D-1361).
+   */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void keepsTheCommittedValuesAfterDamageInManySegments(int seed) throws IOException {
+    random.setSeed(seed * 0x9E3779B97F4A7C15L);
+    // The first of these compacts only for a repair, the second rarely, and the third often.
+    var brokerIds = new ArrayList<>(List.of(1, 2, 3));
+    Collections.shuffle(brokerIds, random);
+    if (random.nextInt(4) > 0) {
+      cluster.setTopicConfig("segment.bytes", "130");
+    }
+    for (int round = 0; round < 3; round++) {
+      for (int step = 0; step < 6; step++) {
+        writeRecords();
+        for (int index = 1; index < 3; index++) {
+          if (random.nextInt(6) < (index == 1 ? 1 : 5)) {
+            compactLog(brokerIds.get(index));
+          }
+        }
+      }
+      int brokerId = brokerIds.get(random.nextInt(5) / 2);
+      if (random.nextBoolean()) {
+        moveLog(brokerId);
+      }
+      for (int count = 2 + random.nextInt(60); count > 0; count--) {
+        damageLog(brokerId);
+      }
+      var peerIds = new ArrayList<>(List.of(1, 2, 3));
+      peerIds.remove(/* index */ brokerId - 1);
+      for (int attempt = 0; attempt < 12; attempt++) {
+        readRandomOffsets(brokerId, /* readCount= */ 1 + attempt);
+        Collections.shuffle(peerIds, random);
+        attemptRepair(
+            brokerId,
+            peerIds.stream()
+                .limit(random.nextInt(4) == 0 ? 2 : 1)
+                .map(this::createFailingCopy)
+                .toArray(RemoteCopy[]::new));
+      }
+      for (int attempt = 0; attempt < 4 && !isReadable(brokerId); attempt++) {
+        compactLog(peerIds.getFirst());
+        attemptRepair(brokerId, new ReliableCopy(createCopy(peerIds.getFirst())));
+      }
+      if (!isReadable(brokerId)
+          && hasTransactionInTwoDamagedSegments(brokerId, peerIds.getFirst())) {
+        // journal/bugs/storage/D-1361-dependent-damaged-segments.md
+        return;
+      }
+      repairLog(brokerId, peerIds);
+      assertThat(readTable(brokerId)).as("round %d", round).isEqualTo(expectedTable);
+    }
+  }
+
+  /** Whether the broker can read neither a marker of the peer, nor its batch in another segment. */
+  private boolean hasTransactionInTwoDamagedSegments(int brokerId, int peerId) throws IOException {
+    PartitionLog log = getLog(brokerId);
+    var firstSegments = new HashMap<Long, Segment>();
+    for (long offset = 0; offset < log.getEndOffset(); ) {
+      RecordBatch batch = RecordBatch.wrap(createCopy(peerId).read(offset));
+      Segment segment = log.getSegments().find(batch.baseOffset());
+      boolean isDamaged =
+          catchIOException(() -> log.read(batch.baseOffset(), Long.MAX_VALUE, 0, true)) != null;
+      if (batch.isControl()) {
+        Segment first = firstSegments.remove(batch.producerId());
+        if (isDamaged && first != null && first != segment) {
+          return true;
+        }
+      } else if (isDamaged && batch.isTransactional()) {
+        firstSegments.putIfAbsent(batch.producerId(), segment);
+      }
+      offset = batch.endOffset();
+    }
+    return false;
+  }
+
+  /** A read that fails queues the repair of its segment. */
+  private void readRandomOffsets(int brokerId, int readCount) {
+    PartitionLog log = getLog(brokerId);
+    for (int count = 0; count < readCount; count++) {
+      var _ =
+          catchIOException(
+              () -> log.read(random.nextLong(log.getEndOffset()), Long.MAX_VALUE, 0, true));
+    }
+  }
+
+  /** Half of these copies fail from a random read on. */
+  private RemoteCopy createFailingCopy(int peerId) {
+    var remainingReadCount =
+        new AtomicInteger(random.nextBoolean() ? random.nextInt(80) : Integer.MAX_VALUE);
+    return new ReliableCopy(offset -> {
+      if (remainingReadCount.getAndDecrement() <= 0) {
+        throw new IOException("broker " + peerId + " has stopped");
+      }
+      return getLog(peerId).read(offset, Long.MAX_VALUE, 1_000, true);
+    });
+  }
+
+  /** Broker 2 has expired the tombstone, and only broker 3 has the value's lost bytes. */
+  @Test
+  void keepsAKeyDeletedIfItsValueAndItsTombstoneAreDamaged() throws IOException {
+    cluster.setTopicConfig("segment.bytes", "130");
+    writeValue("deleted", "value");
+    long tombstoneOffset = writeTombstone("deleted");
+    writeValue("third", "value");
+    compactLog(2);
+    compactLog(2);
+    flipBits(1, 0, /* isIdentifiable= */ true);
+    flipBits(1, tombstoneOffset, /* isIdentifiable= */ false);
+    assertThatThrownBy(() -> getLog(1).read(tombstoneOffset, Long.MAX_VALUE, 0, true))
+        .isInstanceOf(IOException.class);
+    attemptRepair(1, new ReliableCopy(createCopy(2)));
+    repairLog(1, List.of(3));
+
+    assertThat(readTable(1)).isEqualTo(expectedTable);
+  }
+
+  /**
+   * Brokers 1 and 3 have expired the tombstone. Broker 2 has it, its value and a gap before it, and
+   * stops once broker 1 has replaced the value's segment.
+   */
+  @Test
+  void keepsAKeyDeletedIfThePeerStopsBetweenTwoDamagedSegments() throws IOException {
+    writeValue("initial", "value");
+    writeValue("deleted", "value");
+    writeValue("first", "value");
+    getLog(1).roll();
+    long secondOffset = getLog(1).getEndOffset();
+    writeValue("second", "old");
+    writeTombstone("deleted");
+    long lastOffset = getLog(1).getEndOffset();
+    writeValue("second", "new");
+    getLog(1).roll();
+    writeValue("third", "value");
+    cluster.setTopicConfig("segment.bytes", "130");
+    for (int count = 0; count < 2; count++) {
+      compactLog(1);
+      compactLog(3);
+    }
+    moveLog(1);
+    flipBits(1, 4, /* isIdentifiable= */ false);
+    flipBits(1, lastOffset, /* isIdentifiable= */ true);
+    Segment first = getLog(1).getSegments().find(0);
+    assertThat(getLog(1).getSegments().find(lastOffset)).isNotSameAs(first);
+    assertThatThrownBy(() -> getLog(1).read(lastOffset, Long.MAX_VALUE, 0, true))
+        .isInstanceOf(IOException.class);
+    RemoteCopy copy = omitBatches(createCopy(2), secondOffset, secondOffset + 2);
+    attemptRepair(
+        1,
+        new ReliableCopy(offset -> {
+          if (getLog(1).getSegments().find(0) != first) {
+            throw new IOException("broker 2 has stopped");
+          }
+          return copy.read(offset);
+        }));
+    repairLog(1, List.of(3));
+
+    assertThat(readTable(1)).isEqualTo(expectedTable);
+  }
+
+  // Expected to fail: journal/bugs/storage/D-1361-dependent-damaged-segments.md
+  @Test
+  void repairsATransactionWhoseBatchAndMarkerAreDamagedInTwoSegments() throws IOException {
+    long batchOffset = transactions.writeRecord(1, 0, 0, "k-committed");
+    getLog(1).roll();
+    writeValue("key1", "old");
+    long markerOffset = getLog(1).getEndOffset();
+    transactions.commitTransaction(1, 0);
+    writeValue("key1", "new");
+    writeValue("key2", "value");
+    compactLog(2);
+    flipBits(1, markerOffset, /* isIdentifiable= */ false);
+    flipBits(1, batchOffset + 1, /* isIdentifiable= */ false);
+    flipBits(1, batchOffset, /* isIdentifiable= */ false);
+    for (int attempt = 0; attempt < 4 && !isReadable(1); attempt++) {
+      attemptRepair(1, new ReliableCopy(createCopy(2)));
+    }
+    boolean isRepaired = isReadable(1);
+
+    assertThatThrownBy(() -> assertThat(isRepaired).isTrue()).isInstanceOf(AssertionError.class);
+  }
+
+  private long writeTombstone(String key) {
+    expectedTable.remove(key);
+    return cluster.writeAndCommit(
+        new RecordBatchBuilder().append(Batches.TIMESTAMP, UTF_8.encode(key), null).build(0, -1));
   }
 
   /** A move resets {@code cleanOffset}, which proves that no value depends on the lost batch. */

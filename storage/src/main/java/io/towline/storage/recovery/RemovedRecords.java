@@ -49,7 +49,11 @@ final class RemovedRecords {
   private final long cleanOffset;
   private final TransactionOutcomes outcomes;
   private final ScannedOutcomes scanned;
+  private final CopiedDependencies dependencies;
   private final List<CopiedRange> copiedRanges = new ArrayList<>();
+
+  /** The offsets at which a scan took a batch from the copy. */
+  private final Roaring64NavigableMap unreadableOffsets = new Roaring64NavigableMap();
 
   /** By producer id, the span of its transactions that may have lost their markers. */
   private final Map<Long, Transaction> unmarkedTransactions = new HashMap<>();
@@ -69,20 +73,27 @@ final class RemovedRecords {
 
   private long unexplainedKeyCount;
 
-  private RemovedRecords(Disk disk, PartitionLog log, RemoteCopy copy, BooleanSupplier isCanceled) {
+  private RemovedRecords(
+      Disk disk, PartitionLog log, RemoteCopy copy, long baseOffset, BooleanSupplier isCanceled) {
     this.log = log;
     this.copy = copy;
     this.isCanceled = isCanceled;
     cleanOffset = log.getCompaction().cleanOffset();
     outcomes = log.getStateProvider().getTransactionOutcomes();
     scanned = new ScannedOutcomes(disk, log);
+    dependencies = new CopiedDependencies(log, baseOffset);
   }
 
-  /** Examines the damaged ranges below {@code endOffset}. */
+  /** Examines the damaged ranges up to the segment from {@code baseOffset} to {@code endOffset}. */
   static RemovedRecords findRecords(
-      Disk disk, PartitionLog log, RemoteCopy copy, long endOffset, BooleanSupplier isCanceled)
+      Disk disk,
+      PartitionLog log,
+      RemoteCopy copy,
+      long baseOffset,
+      long endOffset,
+      BooleanSupplier isCanceled)
       throws UnusableCopyException {
-    var removed = new RemovedRecords(disk, log, copy, isCanceled);
+    var removed = new RemovedRecords(disk, log, copy, baseOffset, isCanceled);
     removed.readDamagedRanges(endOffset);
     // Below cleanOffset, the log's own pass has removed every value that a lost record superseded.
     if (removed.gapEndOffset > removed.cleanOffset || !removed.unmarkedTransactions.isEmpty()) {
@@ -101,14 +112,23 @@ final class RemovedRecords {
     return unexplainedKeyCount > missingOffsetCount || hasValueWithoutTombstone;
   }
 
+  /** See {@link CopiedDependencies}. */
+  boolean hasDependentSegments() {
+    return dependencies.spansSegments();
+  }
+
   long getUnexplainedKeyCount() {
     return unexplainedKeyCount;
   }
 
-  /** Returns whether a record from {@code startOffset} to {@code endOffset} is removed. */
+  /**
+   * Returns whether a record from {@code startOffset} to {@code endOffset} is removed or
+   * unreadable. An unreadable one was not compared, so no later repair may restore it.
+   */
   boolean affectsRange(long startOffset, long endOffset) {
     return intersectsRange(valueOffsets, startOffset, endOffset)
-        || intersectsRange(batchOffsets, startOffset, endOffset);
+        || intersectsRange(batchOffsets, startOffset, endOffset)
+        || intersectsRange(unreadableOffsets, startOffset, endOffset);
   }
 
   /** Returns what remains of the intact {@code batch}. */
@@ -146,6 +166,7 @@ final class RemovedRecords {
     scanLog(
         endOffset,
         (offset, batch, isCopied) -> {
+          dependencies.addBatch(offset, batch, isCopied);
           if (isCopied) {
             addCopiedBatch(offset, batch);
             if (FillerBatches.hasCompactionGap(offset, batch)) {
@@ -350,6 +371,7 @@ final class RemovedRecords {
       RecordBatch batch = stored.findBatch(offset);
       boolean isCopied = batch == null;
       if (batch == null) {
+        unreadableOffsets.addLong(offset);
         batch = copied.findBatch(offset, stored.getUnreadableEndOffset());
       }
       if (!action.visitBatch(offset, batch, isCopied)) {

@@ -178,9 +178,14 @@ final class SegmentRepair {
           return candidate.copy;
         }
         RemovedRecords removed =
-            RemovedRecords.findRecords(disk, log, copy, getEndOffset(segment), this::isCanceled);
+            RemovedRecords.findRecords(
+                disk, log, copy, segment.getBaseOffset(), getEndOffset(segment), this::isCanceled);
         if (removed.hasCopyLostRecords()) {
           problems.add(candidate.copy + ": it has lost records that this replica has");
+        } else if (removed.hasDependentSegments()) {
+          problems.add(
+              candidate.copy
+                  + ": its records for one damaged segment need a tombstone or marker in another");
         } else if (removed.getUnexplainedKeyCount() == 0) {
           return importCompaction(copy, removed) ? candidate.copy : null;
         } else if (candidate.copy.hasReliableGaps()) {
@@ -245,7 +250,8 @@ final class SegmentRepair {
 
   /**
    * Like a compaction, this proceeds from the oldest segment, and leaves a valid log after a crash
-   * at any point. Each file is saved in a stray first, in case the copy has lost records.
+   * at any point. Each file is saved in a stray first, in case the copy has lost records. Earlier
+   * damaged segments come from the same copy, since their lost records may depend on its gaps.
    */
   private boolean importCompaction(RemoteCopy copy, RemovedRecords removed) throws IOException {
     List<Segment> segments;
