@@ -429,6 +429,24 @@ class ReusedGroupIdTest {
     assertThatThrownBy(() -> assertThat(isReplayable).isTrue()).isInstanceOf(AssertionError.class);
   }
 
+  // Expected to fail: journal/bugs/transactions/T-1191-compacted-repair-of-streams-group.md
+  @Test
+  void leavesALogThatStockReplaysAfterMembersOfTwoTypesAndCompaction() {
+    writeOffset();
+    writeGroup("consumer");
+    writeMemberTombstone("consumer");
+    deleteGroup("consumer");
+    writeGroup("streams");
+    writeMemberTombstone("streams");
+    deleteGroup("streams");
+    writeGroup("consumer");
+    harness.failOver();
+    assertThat(canStockReplay(/* skipsStreamsGroups= */ false)).isTrue();
+
+    boolean isReplayable = canStockReplayAfterCompaction();
+    assertThatThrownBy(() -> assertThat(isReplayable).isTrue()).isInstanceOf(AssertionError.class);
+  }
+
   private void repairShareGroupDuringTransaction() {
     // The harness's shard has not loaded these records, so it accepts the commit as 3.9 would.
     writeShareGroupWithState();
