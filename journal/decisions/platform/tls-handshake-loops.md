@@ -45,6 +45,6 @@ The live heap for each of 1,000 connections, with TLS 1.3 and no client certific
 | Pause accepting | Not built. Silent sockets would hold the permits, and a full backlog drops other nodes' connections too |
 | Close new connections at the bound | Not built. Stalled handshakes would lock healthy clients out |
 | A queue in the order of arrival | Not built. By calculation, a client waits 10 to 20 s behind 10,000 stalled handshakes |
-| **A permit from a connection's first byte on, for the newest first; a stalled holder is closed while others wait** | Chosen. Beside 10,000 stalled handshakes, 12 clients were served in 0.05 to 2.6 s, and a restarted broker rejoined its ISRs through that listener |
+| **A permit from a connection's first byte on, for the newest first; a stalled holder is closed while others wait** | Chosen. With a stall time of 1 s, which is now 5 s, and beside 10,000 stalled handshakes, 12 clients were served in 0.05 to 2.6 s, and a restarted broker rejoined its ISRs through that listener |
 
 Time in which a task of the TLS engine is pending is no stall. Otherwise a node that is short of CPU would close every handshake before it completes.

@@ -9,6 +9,7 @@ import io.towline.network.Authorizer;
 import io.towline.network.sasl.CredentialStore;
 import io.towline.protocol.message.common.ApiVersionsRequestBuilder;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
 import javax.net.ssl.SSLContext;
@@ -59,8 +60,12 @@ final class HandshakeLimitTest {
   void closesAStalledHandshakeBeforeItStartsTheNext() throws Exception {
     try (var stalled = new RawClient(node.port);
         var healthy = new RawClient(node.port, context.getSocketFactory())) {
+      long startNanos = System.nanoTime();
       sendClientHello(stalled);
       healthy.startTlsHandshake();
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .as("the time that a slow client is allowed")
+          .isGreaterThan(Duration.ofSeconds(4));
       assertThat(node.network.getStatus().evictedConnectionCount()).isEqualTo(1);
     }
   }

@@ -20,7 +20,8 @@ final class HandshakeGate extends ByteToMessageDecoder {
   /** The JDK's limit for a ClientHello, after which a client awaits the server. */
   private static final int MAX_WAITING_BYTES = 32 << 10;
 
-  private static final int STALL_CHECK_INTERVAL_MS = 1000;
+  /** Slow clients in a burst need seconds, and would keep the queue full with their retries. */
+  private static final int STALL_CHECK_INTERVAL_MS = 5000;
 
   private final HandshakeQueue queue;
   private final ServerConnection connection;
