@@ -12,7 +12,13 @@ A stock broker that rejects one dynamic value applies none of the others, and de
 | Ask a stock broker | Not built. None may run, and another broker has another file and current state |
 | Refuse every key that Towline ignores | Not built. It would refuse the valid values that a cluster has kept from stock |
 | Refuse values when they are set | Not built. Most rules depend on the file and release of a later rollback. The few that do not, such as `max.connections=0`, may already be stored, so `checkpoint` needs them anyway |
-| Apply stock's rules in `checkpoint` | Chosen |
+| Apply stock's rules in `checkpoint` | Not sufficient: [an independent test](../../checks/rollback-check-fixes.md) lost all records in six further ways. Kept for the other keys, such as the minimum ISR |
+| Require that every source that stock can fall back to keeps the records | Chosen ([M-1370](../../bugs/migration/M-1370-file-removes-more-records.md)). It needs no reason for a rejection, but also refuses rollbacks at which stock would have applied everything |
+| Have `checkpoint` write a current snapshot | Not built. It would write metadata beyond the node's log, in a command that only reads it. The refusal has a remedy with an existing key |
+
+`RetentionCheck` compares the effective values with the file, the cluster defaults alone, and for 4.4 the defaults and own values of the snapshot.
+It omits the minimum ISR, of which a cluster default always exists, so that nearly every rollback would be refused.
+It also omits the keys that only decide when a removable record goes: the segments' size and age, the dirty ratio and the maximum compaction lag.
 
 ## Measurements
 
@@ -31,6 +37,6 @@ Five rollbacks to each release then compared the exit status with what stock app
 
 ## Limits
 
-- A default that changes between `checkpoint` and stock's registration is not checked.
+- A default that changes between `checkpoint` and stock's registration is not checked ([M-1372](../../bugs/migration/M-1372-checkpoint-misses-later-default.md)).
 - `log.retention.ms=0` is not checked. Only a request that is sent directly to a stock controller can store it.
-- The rules of plug-ins, and dynamic listener and TLS values, are not checked.
+- The rules of plug-ins, and dynamic TLS values, are not checked ([M-1371](../../bugs/migration/M-1371-stock-ignores-other-configs.md)).

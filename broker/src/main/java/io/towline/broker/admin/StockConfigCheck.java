@@ -83,16 +83,26 @@ public final class StockConfigCheck {
   public static List<String> listRejectedValues(
       StockRelease release, Config file, MetadataImage snapshot, MetadataImage image) {
     Configs loaded = (release == StockRelease.V4_4 ? snapshot : MetadataImage.EMPTY).configs();
-    Config initial = mergeValues(file, loaded, loaded);
+    ConfigResource broker = ConfigResource.ofBroker(file.get(NodeSettings.NODE_ID));
+    Map<String, String> loadedDefaults =
+        omitListenerKeys(loaded.get(ConfigResource.CLUSTER_DEFAULT));
+    Map<String, String> loadedOwnValues = omitListenerKeys(loaded.get(broker));
+    Map<String, String> defaults = image.configs().get(ConfigResource.CLUSTER_DEFAULT);
+    Map<String, String> ownValues = image.configs().get(broker);
+    List<String> immutableKeys = listImmutableListenerKeys(file, ownValues);
+    if (!immutableKeys.isEmpty()) {
+      return immutableKeys;
+    }
+    Config initial = mergeValues(file, loadedDefaults, loadedOwnValues);
     if (!StockValueRules.listViolations(release, initial, initial).isEmpty()) {
       initial = file;
     }
-    Config target = mergeValues(file, image.configs(), image.configs());
+    Config target = mergeValues(file, defaults, ownValues);
     // Stock applies the cluster defaults and the broker's own values in either order.
     for (Config partial :
         List.of(
-            mergeValues(file, image.configs(), loaded),
-            mergeValues(file, loaded, image.configs()))) {
+            mergeValues(file, defaults, loadedOwnValues),
+            mergeValues(file, loadedDefaults, ownValues))) {
       boolean isApplied = StockValueRules.listViolations(release, initial, partial).isEmpty();
       List<String> violations =
           StockValueRules.listViolations(release, isApplied ? partial : initial, target);
@@ -110,13 +120,35 @@ public final class StockConfigCheck {
         : List.of();
   }
 
+  /** Kafka 4.4 loads no key with a listener prefix from a snapshot. */
+  private static Map<String, String> omitListenerKeys(Map<String, String> values) {
+    var loaded = new HashMap<>(values);
+    loaded.keySet().removeIf(StockConfigCheck::hasListenerPrefix);
+    return loaded;
+  }
+
+  /** Describes the keys of {@code ownValues} that stock cannot change on an existing listener. */
+  private static List<String> listImmutableListenerKeys(
+      Config file, Map<String, String> ownValues) {
+    return ownValues.keySet().stream()
+        .filter(key ->
+            hasListenerPrefix(key)
+                && BrokerConfigs.isPerBroker(key)
+                && !BrokerConfigs.isSecurityKey(key)
+                && !Objects.equals(ownValues.get(key), file.values().get(key)))
+        .sorted()
+        .map(key -> key + " (expected no dynamic value, or the file's)")
+        .toList();
+  }
+
+  private static boolean hasListenerPrefix(String key) {
+    return !BrokerConfigs.removeListenerPrefix(key).equals(key);
+  }
+
   /** Omits each value that is invalid by itself, as stock does. */
-  private static Config mergeValues(Config file, Configs clusterSource, Configs nodeSource) {
-    var overrides =
-        new NodeOverrides(
-            file,
-            clusterSource.get(ConfigResource.CLUSTER_DEFAULT),
-            nodeSource.get(ConfigResource.ofBroker(file.get(NodeSettings.NODE_ID))));
+  private static Config mergeValues(
+      Config file, Map<String, String> defaults, Map<String, String> ownValues) {
+    var overrides = new NodeOverrides(file, defaults, ownValues);
     var values =
         new HashMap<>(
             overrides

@@ -117,6 +117,8 @@ class StockConfigCheckTest {
     "num.io.threads=16, num.io.threads=4, 3.9 4.0 4.4",
     "num.io.threads=16, num.io.threads=32, 3.9 4.0 4.4",
     "num.io.threads=many, '', ''",
+    "'', listener.name.client.max.connections=100, ''",
+    "'', listener.name.client.max.connections.per.ip=100;max.connections=1000, 3.9 4.0 4.4",
     "'', cordoned.log.dirs=/data, ''",
     "'', cordoned.log.dirs=/removed, 4.4"
   })
@@ -149,7 +151,7 @@ class StockConfigCheckTest {
         .isEmpty();
   }
 
-  // Expected to fail: journal/bugs/migration/M-1300-stock-ignores-defaults-after-rollback.md
+  // Expected to fail: journal/bugs/migration/M-1371-stock-ignores-other-configs.md
   @ParameterizedTest
   @CsvSource({
     "metric.reporters=missing.Reporter, ''",
@@ -160,6 +162,13 @@ class StockConfigCheckTest {
         listRejectingReleases(FILE, MetadataImage.EMPTY, createImage(defaults, ownValues));
 
     assertThatThrownBy(() -> assertThat(releases).isNotEmpty()).isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void loadsNoListenerKeyFromTheSnapshot() {
+    MetadataImage image = createImage("listener.name.client.num.network.threads=8", "");
+
+    assertThat(listRejectingReleases(FILE, image, image)).isEqualTo("3.9 4.0 4.4");
   }
 
   private static List<String> listRejectedValues(Config file, String defaults) {

@@ -42,7 +42,7 @@ public final class ConversionCheck {
   private static final Logger LOG = LoggerFactory.getLogger(ConversionCheck.class);
 
   /** A smaller quorum has no leader while one voter is down. */
-  private static final int MIN_REDUNDANT_VOTER_COUNT = 3;
+  static final int MIN_REDUNDANT_VOTER_COUNT = 3;
 
   private ConversionCheck() {}
 

@@ -71,26 +71,30 @@ public final class RollbackCheck {
    */
   public void checkDynamicConfigs(Config config) throws IOException {
     var stored = new StoredMetadata(NodeSettings.getMetadataDirectory(config));
-    MetadataImage image = null;
+    MetadataImage image = stored.replayUntilDamage();
     try {
+      // The file of a dynamic quorum's voter need not list every controller.
       if (!config.get(NodeSettings.PROCESS_ROLES).contains(NodeSettings.Role.CONTROLLER)
-          || ConversionCheck.hasRedundantVoters(config)) {
+          || ConversionCheck.hasRedundantVoters(config)
+          || image.cluster().controllers().size() >= ConversionCheck.MIN_REDUNDANT_VOTER_COUNT) {
         try (QuorumClient quorum = ConversionCheck.openQuorum(config, null)) {
           image = stored.fetchImage(quorum);
         }
       }
     } finally {
-      checkDynamicConfigs(
-          config, stored.loadSnapshot(), image == null ? stored.replayUntilDamage() : image);
+      checkDynamicConfigs(config, stored.loadSnapshot(), image);
     }
   }
 
   private void checkDynamicConfigs(Config config, MetadataImage snapshot, MetadataImage image) {
+    failures.addAll(
+        RetentionCheck.listFailures(
+            config, releases.contains(StockRelease.V4_4) ? snapshot : MetadataImage.EMPTY, image));
     for (StockRelease release : releases) {
       List<String> values = StockConfigCheck.listRejectedValues(release, config, snapshot, image);
       if (!values.isEmpty()) {
         failures.add(
-            "Kafka %s would ignore dynamic broker configs, and could delete records, because of %s. Set expected values with kafka-configs, as the cluster default and for broker %d if it has its own"
+            "Kafka %s would ignore dynamic broker configs because of %s. Set expected values with kafka-configs, as the cluster default and for broker %d if it has its own"
                 .formatted(release, String.join(", ", values), config.get(NodeSettings.NODE_ID)));
         return;
       }

@@ -28,6 +28,7 @@ class BrokerRollbackCheckTest {
       Node broker = cluster.getBrokers().getFirst();
       broker.kill();
       AdminOperations.setConfig(admin, DEFAULTS, "num.replica.fetchers", "4");
+      AdminOperations.setConfig(admin, DEFAULTS, "log.retention.ms", "-1");
       Path foreign = Files.createDirectory(broker.getDataDirectory().resolve("lost+found"));
       Path deleted =
           Files.createDirectory(broker.getDataDirectory().resolve("t-0.1-stray.1-towline-delete"));
@@ -41,11 +42,17 @@ class BrokerRollbackCheckTest {
 
       Files.delete(foreign);
       AdminOperations.setConfig(admin, DEFAULTS, "num.replica.fetchers", "2");
+      ChildProcess.Result retentionRefusal = runCheckpoint(broker);
+
+      assertThat(retentionRefusal.exitStatus()).isNotZero();
+      assertThat(retentionRefusal.output()).contains("into the file: log.retention.ms=-1");
+
+      broker.setProperty("log.retention.ms", "-1");
       runCheckpoint(broker).requireSuccess();
     }
   }
 
-  // Expected to fail: journal/bugs/migration/M-1300-stock-ignores-defaults-after-rollback.md
+  // Expected to fail: journal/bugs/migration/M-1372-checkpoint-misses-later-default.md
   @Test
   void refusesAStaleBrokerWithoutAQuorum(@TempDir Path directory) throws Exception {
     try (Cluster cluster = startCluster(directory);
