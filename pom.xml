@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.towline</groupId>
   <artifactId>towline</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>A Kafka-compatible broker cluster on one pull-based Raft log</description>
   <licenses>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.towline</groupId>
     <artifactId>towline</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>towline-storage</artifactId>
   <description>Log segments, snapshots, checkpoints and recovery</description>

@@ -1,4 +1,4 @@
-# In the unpacked tarball: docker build -f deploy/docker/Dockerfile -t towline:0.4.0 .
+# In the unpacked tarball: docker build -f deploy/docker/Dockerfile -t towline:0.5.0 .
 FROM eclipse-temurin:25-jre
 RUN useradd --uid 10001 --create-home --home-dir /var/lib/towline towline
 COPY bin /opt/towline/bin

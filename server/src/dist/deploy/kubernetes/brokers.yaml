@@ -86,7 +86,7 @@ spec:
               app: towline-broker
       initContainers:
         - name: format
-          image: towline:0.4.0
+          image: towline:0.5.0
           args: [format, --config, /etc/towline/server.properties, --cluster-id, $(CLUSTER_ID), --ignore-formatted]
           securityContext: &security
             allowPrivilegeEscalation: false
@@ -124,7 +124,7 @@ spec:
               mountPath: /var/lib/towline/witness
       containers:
         - name: towline
-          image: towline:0.4.0
+          image: towline:0.5.0
           securityContext: *security
           env: *environment
           volumeMounts: *mounts

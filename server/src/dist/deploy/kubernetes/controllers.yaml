@@ -86,7 +86,7 @@ spec:
               app: towline-controller
       initContainers:
         - name: format
-          image: towline:0.4.0
+          image: towline:0.5.0
           args: [format, --config, /etc/towline/server.properties, --cluster-id, $(CLUSTER_ID), --ignore-formatted]
           securityContext: &security
             allowPrivilegeEscalation: false
@@ -119,7 +119,7 @@ spec:
               mountPath: /var/lib/towline/witness
       containers:
         - name: towline
-          image: towline:0.4.0
+          image: towline:0.5.0
           securityContext: *security
           env: *environment
           volumeMounts: *mounts
