@@ -258,6 +258,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Independent test of the redirect of producers, full volumes and three smaller fixes](checks/redirect-and-full-volume-retest.md)
 - [Independent test of the last fixes of regressions](checks/last-fixes-of-regressions.md)
 - [Independent test of the order of repairs, and of failures during the registration](checks/repair-order-and-registration-fixes.md)
+- [Independent test of the repair of several damaged segments](checks/multi-segment-repair-fix.md)
 - [Independent test of the bound on TLS handshakes and of the shared transfer buffers](checks/handshake-and-buffer-fixes.md)
 - [Independent test of clients and connectors before 0.5.0](checks/clients-0.5.0.md)
 - [Independent test of idle transactional ids and two repairs of groups](checks/idle-id-and-group-repair-fixes.md)
