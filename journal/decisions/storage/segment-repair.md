@@ -59,6 +59,7 @@ Removal proceeds from the oldest segment, so it is a compaction, and a crash lea
 - The local gaps show what the log has compacted. A filler of lost records is no such gap, on either replica.
 - Those gaps must be readable, so the later segments are repaired first ([D-1211](../../bugs/storage/D-1211-repair-before-later-damage.md)).
 - An unreadable record cannot be compared, so earlier damaged segments come from the peer whose gaps are taken ([D-1360](../../bugs/storage/D-1360-exact-repair-after-import.md), [D-1361](../../bugs/storage/D-1361-dependent-damaged-segments.md)).
+- That peer is therefore ranked by all of those segments ([D-1391](../../bugs/storage/D-1391-peer-lost-earlier-segment.md)).
 - Evicted outcomes come from the markers ([D-1210](../../bugs/storage/D-1210-repair-after-evicted-aborts.md)).
 - The peer keeps compacting. Each copied range is therefore read again after the reads that depend on it, and a difference ends the attempt. Its other
   batches may change: a value that it removes meanwhile has a successor in the local log or in a copied range.

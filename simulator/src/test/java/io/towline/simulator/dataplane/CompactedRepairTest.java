@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchIOException;
 import static org.assertj.core.api.Assertions.tuple;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
 import io.towline.broker.manager.DataPlane;
 import io.towline.broker.replication.PeerCopy;
 import io.towline.metadata.ConfigResource;
@@ -43,6 +47,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.slf4j.LoggerFactory;
 
 /**
  * Damages a compacted, transactional log while its replicas expire tombstones and markers at
@@ -320,6 +325,67 @@ class CompactedRepairTest {
 
     attemptRepair(1, createCopy(3));
     assertThat(readTable(1)).isEqualTo(expectedTable);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void prefersAPeerThatHasTheRecordsOfAnEarlierDamagedSegment(boolean hasReliableGaps)
+      throws IOException {
+    damageTwoCompactedSegments();
+    RemoteCopy incomplete = omitBatches(createCopy(2), 2, 4);
+    attemptRepair(1, hasReliableGaps ? new ReliableCopy(incomplete) : incomplete, createCopy(3));
+
+    assertThat(readTable(1)).isEqualTo(expectedTable);
+  }
+
+  @Test
+  void refusesPeersThatHaveEachLostAnotherDamagedSegment() throws IOException {
+    damageTwoCompactedSegments();
+    attemptRepair(1, omitBatches(createCopy(2), 2, 4), omitBatches(createCopy(3), 6, 8));
+    assertThat(isReadable(1)).isFalse();
+
+    attemptRepair(1, createCopy(3));
+    assertThat(readTable(1)).isEqualTo(expectedTable);
+  }
+
+  @Test
+  void logsTheFailureOfASegmentThatHasWaitedForALaterOne() throws IOException {
+    damageTwoCompactedSegments();
+    var logger = (Logger) LoggerFactory.getLogger("io.towline.storage.recovery.SegmentRepair");
+    var appender = new ListAppender<ILoggingEvent>();
+    appender.start();
+    logger.addAppender(appender);
+    logger.setLevel(Level.ERROR);
+    try {
+      RemoteCopy copy = createCopy(2);
+      attemptRepair(1, offset -> offset < 6 ? copy.read(offset) : ByteBuffer.allocate(0));
+      attemptRepair(1);
+    } finally {
+      logger.setLevel(null);
+      logger.detachAppender(appender);
+    }
+
+    assertThat(appender.list)
+        .map(ILoggingEvent::getFormattedMessage)
+        .filteredOn(message -> message.contains("at offset=2,"))
+        .singleElement()
+        .asString()
+        .endsWith("Other replicas: []");
+  }
+
+  /** Damages broker 1's batches at offsets 2 and 6. Both have a gap on the other brokers. */
+  private void damageTwoCompactedSegments() throws IOException {
+    for (int index = 0; index < 6; index++) {
+      writeValue("key" + index, "value");
+      getLog(1).roll();
+    }
+    compactLog(2);
+    compactLog(3);
+    flipBits(1, 2, /* isIdentifiable= */ false);
+    flipBits(1, 6, /* isIdentifiable= */ false);
+    assertThat(isReadable(1)).isFalse();
+    assertThatThrownBy(() -> getLog(1).read(6, Long.MAX_VALUE, 0, true))
+        .isInstanceOf(IOException.class);
   }
 
   /** The first peer's gap could have held the tombstone of the one key that it lacks. */

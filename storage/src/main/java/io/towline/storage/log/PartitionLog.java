@@ -17,6 +17,7 @@ import io.towline.storage.wal.WalEntry;
 import io.towline.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -315,7 +316,10 @@ public final class PartitionLog extends Log {
     return isTruncated;
   }
 
-  /** Returns when the file of {@code segment} was last written, or nothing if it left the log. */
+  /**
+   * Returns when the file of {@code segment} was last written, or nothing if it left the log or has
+   * no file. A removed file is damage, which a read reports.
+   */
   public OptionalLong readModifiedTimeMs(Segment segment) throws IOException {
     writeLock.lock();
     try {
@@ -325,7 +329,14 @@ public final class PartitionLog extends Log {
           return OptionalLong.empty();
         }
       }
-      return OptionalLong.of(files.getDisk().getModifiedTimeMs(segment.getPath()));
+      try {
+        return OptionalLong.of(files.getDisk().getModifiedTimeMs(segment.getPath()));
+      } catch (NoSuchFileException e) {
+        if (!files.getDisk().exists(directory)) {
+          throw e;
+        }
+        return OptionalLong.empty();
+      }
     } finally {
       writeLock.unlock();
     }

@@ -31,6 +31,13 @@ final class RemovedRecords {
   /** More keys are counted in several scans. */
   private static final int MAX_KEY_COUNT = 200_000;
 
+  /** What the copy has in place of records that another replica has, from best to worst. */
+  enum Omission {
+    NONE,
+    GAP,
+    LOSS
+  }
+
   private record CopiedRange(long startOffset, long endOffset, long hash) {}
 
   private record Transaction(long producerId, long firstOffset, long lastOffset) {}
@@ -115,6 +122,40 @@ final class RemovedRecords {
   /** See {@link CopiedDependencies}. */
   boolean hasDependentSegments() {
     return dependencies.spansSegments();
+  }
+
+  /** Returns whether a damaged range starts below {@code offset}. */
+  boolean hasDamageBefore(long offset) {
+    return !copiedRanges.isEmpty() && copiedRanges.getFirst().startOffset < offset;
+  }
+
+  /** Compares the copy with {@code otherCopy} in each damaged range, as far as that is readable. */
+  Omission findOmission(RemoteCopy otherCopy) throws UnusableCopyException {
+    var copied = new CopyCursor(log, copy);
+    var others = new CopyCursor(log, otherCopy);
+    Omission omission = Omission.NONE;
+    for (CopiedRange range : copiedRanges) {
+      for (long offset = range.startOffset; offset < range.endOffset; ) {
+        RecordBatch other;
+        try {
+          other = others.findBatch(offset, range.endOffset);
+        } catch (UnusableCopyException _) {
+          break;
+        }
+        if (other.recordCount() > 0 && !FillerBatches.isFiller(other)) {
+          RecordBatch batch = copied.findBatch(Math.max(offset, other.baseOffset()));
+          if (FillerBatches.replacesLostRecords(batch)) {
+            return Omission.LOSS;
+          }
+          if (batch.baseOffset() != other.baseOffset()
+              || batch.recordCount() < other.recordCount()) {
+            omission = Omission.GAP;
+          }
+        }
+        offset = other.endOffset();
+      }
+    }
+    return omission;
   }
 
   long getUnexplainedKeyCount() {

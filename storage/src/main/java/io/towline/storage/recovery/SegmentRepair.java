@@ -8,6 +8,7 @@ import io.towline.storage.disk.Disk;
 import io.towline.storage.log.BatchCursor;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.log.SegmentRewrite;
+import io.towline.storage.recovery.RemovedRecords.Omission;
 import io.towline.storage.recovery.RepairedSegment.Mode;
 import io.towline.storage.segment.Segment;
 import io.towline.storage.space.FreeSpace;
@@ -35,6 +36,9 @@ import org.slf4j.LoggerFactory;
  */
 final class SegmentRepair {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentRepair.class);
+
+  /** No failure: if the repair of that segment fails, it logs the cause. */
+  private static final String LATER_DAMAGE_PROBLEM = "a later segment must be repaired first";
 
   private final Disk disk;
   private final PartitionLog log;
@@ -102,7 +106,7 @@ final class SegmentRepair {
         log.getRewrites().getLock().unlock();
       }
     }
-    if (!hasLoggedFailure && !isCanceled()) {
+    if (!hasLoggedFailure && !problems.contains(LATER_DAMAGE_PROBLEM) && !isCanceled()) {
       LOG.error(
           "Cannot repair {} at offset={}, and will keep trying. Other replicas: {}",
           segment.getPath(),
@@ -164,7 +168,7 @@ final class SegmentRepair {
     }
     if (log.getPolicy().compacts() && hasDamage(getEndOffset(segment), log.getEndOffset())) {
       // Only the later batches show which tombstones and markers this log has removed.
-      problems.add("a later segment of this replica must be repaired first");
+      problems.add(LATER_DAMAGE_PROBLEM);
       return null;
     }
     record Fallback(Candidate candidate, RemovedRecords removed) {}
@@ -180,13 +184,18 @@ final class SegmentRepair {
         RemovedRecords removed =
             RemovedRecords.findRecords(
                 disk, log, copy, segment.getBaseOffset(), getEndOffset(segment), this::isCanceled);
+        Omission omission = findOmission(candidate, removed, candidates);
         if (removed.hasCopyLostRecords()) {
           problems.add(candidate.copy + ": it has lost records that this replica has");
         } else if (removed.hasDependentSegments()) {
           problems.add(
               candidate.copy
                   + ": its records for one damaged segment need a tombstone or marker in another");
-        } else if (removed.getUnexplainedKeyCount() == 0) {
+        } else if (omission == Omission.LOSS
+            || (omission == Omission.GAP && !candidate.copy.hasReliableGaps())) {
+          problems.add(
+              candidate.copy + ": it lacks records of a damaged segment that another replica has");
+        } else if (omission == Omission.NONE && removed.getUnexplainedKeyCount() == 0) {
           return importCompaction(copy, removed) ? candidate.copy : null;
         } else if (candidate.copy.hasReliableGaps()) {
           fallbacks.add(new Fallback(candidate, removed));
@@ -213,6 +222,24 @@ final class SegmentRepair {
       problems.add(best.candidate.copy + ": " + e.getMessage());
       return null;
     }
+  }
+
+  /**
+   * The order of {@code candidates} reflects only this segment, but an import also replaces the
+   * earlier damaged ones. It must then rank {@code candidate} by all of them.
+   */
+  private Omission findOmission(
+      Candidate candidate, RemovedRecords removed, List<Candidate> candidates)
+      throws UnusableCopyException {
+    Omission worst = Omission.NONE;
+    if (removed.hasDamageBefore(segment.getBaseOffset())) {
+      for (Candidate other : candidates) {
+        if (!other.equals(candidate)) {
+          worst = Collections.max(List.of(worst, removed.findOmission(wrapCopy(other))));
+        }
+      }
+    }
+    return worst;
   }
 
   /** Restores the lost bytes, if {@code copy} provably has them. This reads no other segment. */

@@ -313,6 +313,24 @@ class SegmentRepairTest {
     assertThat(TestLogs.readRecords(log)).isEqualTo(TestLogs.readRecords(peer));
   }
 
+  /** The replacement has no timestamp, and no file from which to take a modification time. */
+  @Test
+  void replacesARemovedFileWhoseRecordsTheCopyHasCompacted() throws IOException {
+    for (PartitionLog replica : List.of(log, peer)) {
+      replica.roll();
+      TestLogs.append(replica, 0, "a=new", "b=new");
+    }
+    reopenWithDamage();
+    Files.delete(getSegmentPath());
+    assertThatThrownBy(() -> log.read(0, Long.MAX_VALUE, 1, true)).isInstanceOf(IOException.class);
+    // Like stock after a compaction, the copy has no batch below offset 600.
+    RemoteCopy compacted = offset -> createCopy(peer).read(Math.max(offset, 600));
+    store.setCopyFinder(_ -> List.of(compacted));
+    store.repairSegments();
+
+    assertThat(TestLogs.readRecords(log)).containsExactly("600:a=new", "601:b=new");
+  }
+
   @Test
   void allocatesNoDamagedLength() throws IOException {
     for (PartitionLog replica : List.of(log, peer)) {
