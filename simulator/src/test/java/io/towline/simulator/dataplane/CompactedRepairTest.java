@@ -20,6 +20,7 @@ import io.towline.protocol.record.RecordBatchBuilder;
 import io.towline.protocol.record.RecordCursor;
 import io.towline.simulator.disk.MemoryDisk;
 import io.towline.storage.batch.AbortedTransactions;
+import io.towline.storage.disk.DiskFile;
 import io.towline.storage.log.AbortScan;
 import io.towline.storage.log.PartitionLog;
 import io.towline.storage.recovery.RemoteCopy;
@@ -270,6 +271,47 @@ class CompactedRepairTest {
     repairLog(1, List.of(3));
 
     assertThat(readTable(1)).isEqualTo(expectedTable);
+  }
+
+  /** The damaged segments have more values, or also more tombstones, than one scan holds. */
+  @ParameterizedTest
+  @CsvSource({"0, unwritten", "0, value209999", "210000, unwritten", "210000, value0"})
+  void refusesAPeerWithManyKeysOnlyForADependentTombstone(int tombstoneCount, String deletedKey)
+      throws IOException {
+    writeKeys("value", 210_000, "1");
+    getLog(1).roll();
+    long secondOffset = getLog(1).getEndOffset();
+    writeValue("omitted", "value");
+    writeTombstone(deletedKey);
+    writeKeys("tombstone", tombstoneCount, null);
+    getLog(1).roll();
+    writeValue("omitted", "later");
+    getLog(1).flushSegments();
+    getLog(1).shrinkCache(0);
+    for (long offset : new long[] {0, secondOffset}) {
+      Segment segment = getLog(1).getSegments().find(offset);
+      try (DiskFile file = cluster.getBroker(1).disk.openForWrite(segment.getPath())) {
+        file.write(ByteBuffer.allocate(segment.getSizeBytes()), 0);
+      }
+      assertThatThrownBy(() -> getLog(1).read(offset, Long.MAX_VALUE, 0, true))
+          .isInstanceOf(IOException.class);
+    }
+    attemptRepair(1, new ReliableCopy(omitBatches(createCopy(2), secondOffset, secondOffset + 2)));
+
+    assertThat(isReadable(1)).isEqualTo(deletedKey.equals("unwritten"));
+  }
+
+  private void writeKeys(String prefix, int keyCount, @Nullable String value) {
+    for (int startIndex = 0; startIndex < keyCount; startIndex += 10_000) {
+      var builder = new RecordBatchBuilder();
+      for (int index = startIndex; index < startIndex + 10_000; index++) {
+        builder.append(
+            Batches.TIMESTAMP,
+            UTF_8.encode(prefix + index),
+            value == null ? null : UTF_8.encode(value));
+      }
+      cluster.writeAndCommit(builder.build(0, -1));
+    }
   }
 
   // Expected to fail: journal/bugs/storage/D-1361-dependent-damaged-segments.md

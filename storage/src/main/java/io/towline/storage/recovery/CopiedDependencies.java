@@ -15,26 +15,24 @@ import java.util.Map;
  * restored exactly, and so without a tombstone or marker that the local log had expired.
  */
 final class CopiedDependencies {
-  /** With more keys, every copied tombstone counts as a dependency. */
+  /** More tombstones are checked in several scans of the earlier values. */
   private static final int MAX_KEY_COUNT = 200_000;
 
   private final PartitionLog log;
-  private final long lastSegmentOffset;
   private final KeyHasher hasher = new KeyHasher();
 
-  /** By key hash, the offset of the first copied value. */
-  private final Long2LongOpenHashMap valueOffsets = new Long2LongOpenHashMap();
+  /** By key hash, the base offset of the segment of the last unchecked tombstone. */
+  private final Long2LongOpenHashMap tombstoneSegmentOffsets = new Long2LongOpenHashMap();
 
   /** By producer id, the offset of the first copied batch of its open transaction. */
   private final Map<Long, Long> transactionOffsets = new HashMap<>();
 
+  private long firstCopiedOffset = Long.MAX_VALUE;
   private long segmentOffset;
   private boolean spansSegments;
 
-  /** {@code lastSegmentOffset} is the base offset of the last segment that is replaced. */
-  CopiedDependencies(PartitionLog log, long lastSegmentOffset) {
+  CopiedDependencies(PartitionLog log) {
     this.log = log;
-    this.lastSegmentOffset = lastSegmentOffset;
   }
 
   boolean spansSegments() {
@@ -53,23 +51,46 @@ final class CopiedDependencies {
       if (batch.isTransactional()) {
         transactionOffsets.putIfAbsent(batch.producerId(), offset);
       }
-      addRecords(batch);
+      firstCopiedOffset = Math.min(firstCopiedOffset, offset);
+      if (firstCopiedOffset < segmentOffset) {
+        addTombstones(batch);
+      }
     }
   }
 
-  private void addRecords(RecordBatch batch) {
+  /**
+   * Whether the caller must pass the copied batches to {@link #checkValues} before it adds more.
+   */
+  boolean isFull() {
+    return tombstoneSegmentOffsets.size() >= MAX_KEY_COUNT;
+  }
+
+  /** Whether a copied value at {@code offset} can depend on an unchecked tombstone. */
+  boolean needsCheck(long offset) {
+    return !spansSegments && !tombstoneSegmentOffsets.isEmpty() && offset < segmentOffset;
+  }
+
+  void checkValues(RecordBatch batch) {
+    for (RecordCursor record = batch.openCursor(); !batch.isControl() && record.next(); ) {
+      ByteBuffer key = record.key();
+      if (key != null && record.valueSize() >= 0) {
+        hasher.hashKey(key);
+        spansSegments |=
+            record.offset() < tombstoneSegmentOffsets.getOrDefault(hasher.getHigh(), -1L);
+      }
+    }
+  }
+
+  void clearTombstones() {
+    tombstoneSegmentOffsets.clear();
+  }
+
+  private void addTombstones(RecordBatch batch) {
     for (RecordCursor record = batch.openCursor(); record.next(); ) {
       ByteBuffer key = record.key();
-      if (key == null) {
-        continue;
-      }
-      hasher.hashKey(key);
-      boolean isFull = valueOffsets.size() >= MAX_KEY_COUNT;
-      if (record.valueSize() < 0) {
-        spansSegments |=
-            isFull || valueOffsets.getOrDefault(hasher.getHigh(), Long.MAX_VALUE) < segmentOffset;
-      } else if (!isFull && record.offset() < lastSegmentOffset) {
-        valueOffsets.putIfAbsent(hasher.getHigh(), record.offset());
+      if (key != null && record.valueSize() < 0) {
+        hasher.hashKey(key);
+        tombstoneSegmentOffsets.put(hasher.getHigh(), segmentOffset);
       }
     }
   }

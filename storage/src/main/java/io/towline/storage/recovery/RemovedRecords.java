@@ -80,27 +80,21 @@ final class RemovedRecords {
 
   private long unexplainedKeyCount;
 
-  private RemovedRecords(
-      Disk disk, PartitionLog log, RemoteCopy copy, long baseOffset, BooleanSupplier isCanceled) {
+  private RemovedRecords(Disk disk, PartitionLog log, RemoteCopy copy, BooleanSupplier isCanceled) {
     this.log = log;
     this.copy = copy;
     this.isCanceled = isCanceled;
     cleanOffset = log.getCompaction().cleanOffset();
     outcomes = log.getStateProvider().getTransactionOutcomes();
     scanned = new ScannedOutcomes(disk, log);
-    dependencies = new CopiedDependencies(log, baseOffset);
+    dependencies = new CopiedDependencies(log);
   }
 
-  /** Examines the damaged ranges up to the segment from {@code baseOffset} to {@code endOffset}. */
+  /** Examines the damaged ranges below {@code endOffset}. */
   static RemovedRecords findRecords(
-      Disk disk,
-      PartitionLog log,
-      RemoteCopy copy,
-      long baseOffset,
-      long endOffset,
-      BooleanSupplier isCanceled)
+      Disk disk, PartitionLog log, RemoteCopy copy, long endOffset, BooleanSupplier isCanceled)
       throws UnusableCopyException {
-    var removed = new RemovedRecords(disk, log, copy, baseOffset, isCanceled);
+    var removed = new RemovedRecords(disk, log, copy, isCanceled);
     removed.readDamagedRanges(endOffset);
     // Below cleanOffset, the log's own pass has removed every value that a lost record superseded.
     if (removed.gapEndOffset > removed.cleanOffset || !removed.unmarkedTransactions.isEmpty()) {
@@ -210,6 +204,9 @@ final class RemovedRecords {
           dependencies.addBatch(offset, batch, isCopied);
           if (isCopied) {
             addCopiedBatch(offset, batch);
+            if (dependencies.isFull()) {
+              checkCopiedValues();
+            }
             if (FillerBatches.hasCompactionGap(offset, batch)) {
               gapEndOffset = Math.min(batch.endOffset(), endOffset);
               // Stock keeps an expired marker as a control batch without a record.
@@ -230,6 +227,21 @@ final class RemovedRecords {
           }
           return true;
         });
+    checkCopiedValues();
+  }
+
+  /** Reads the copied ranges again. {@link #requireUnchangedRanges} detects a compaction. */
+  private void checkCopiedValues() throws UnusableCopyException {
+    var copied = new CopyCursor(log, copy);
+    for (CopiedRange range : copiedRanges) {
+      for (long offset = range.startOffset;
+          offset < range.endOffset && dependencies.needsCheck(offset); ) {
+        RecordBatch batch = copied.findBatch(offset, range.endOffset);
+        dependencies.checkValues(batch);
+        offset = batch.endOffset();
+      }
+    }
+    dependencies.clearTombstones();
   }
 
   private static Transaction joinTransactions(Transaction first, Transaction last) {

@@ -182,8 +182,7 @@ final class SegmentRepair {
           return candidate.copy;
         }
         RemovedRecords removed =
-            RemovedRecords.findRecords(
-                disk, log, copy, segment.getBaseOffset(), getEndOffset(segment), this::isCanceled);
+            RemovedRecords.findRecords(disk, log, copy, getEndOffset(segment), this::isCanceled);
         Omission omission = findOmission(candidate, removed, candidates);
         if (removed.hasCopyLostRecords()) {
           problems.add(candidate.copy + ": it has lost records that this replica has");
