@@ -262,6 +262,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Independent test of the bound on TLS handshakes and of the shared transfer buffers](checks/handshake-and-buffer-fixes.md)
 - [Independent test of clients and connectors before 0.5.0](checks/clients-0.5.0.md)
 - [Independent test of idle transactional ids and two repairs of groups](checks/idle-id-and-group-repair-fixes.md)
+- [Independent test of the retention check, the offset rewrite and the handshake pause](checks/retention-check-and-offset-rewrite-fixes.md)
 - [Independent test of the eviction order, the compaction permits and the catch-up pool](checks/eviction-and-compaction-permit-fixes.md)
 - [Independent test of swaps and rollbacks](checks/swap-0.4.0.md)
 - [Independent test of upgrades, rollbacks and recovery](checks/operations-0.5.0.md)
