@@ -30,6 +30,8 @@ final class RetentionCheck {
           new Rule<>(TopicConfigs.RETENTION_BYTES, RetentionCheck::isAtLeast),
           new Rule<>(TopicConfigs.DELETE_RETENTION_MS, RetentionCheck::isAtLeast),
           new Rule<>(TopicConfigs.MIN_COMPACTION_LAG_MS, RetentionCheck::isAtLeast),
+          // Stock does not start with a file whose minimum lag exceeds its maximum.
+          new Rule<>(TopicConfigs.MAX_COMPACTION_LAG_MS, RetentionCheck::isAtLeast),
           new Rule<>(
               TopicConfigs.CLEANUP_POLICY, (value, effective) -> effective.containsAll(value)),
           // The timestamp type determines the age of new records.
@@ -63,7 +65,7 @@ final class RetentionCheck {
         "Kafka would remove records by the properties file if it ignored the dynamic broker configs. Copy these values into the file");
     addFailure(
         findUnsafeValues(image.configs().get(ConfigResource.CLUSTER_DEFAULT)),
-        "Kafka would remove records by the cluster defaults if it ignored this broker's own values. Make these the cluster defaults, or delete them from the broker");
+        "Kafka would remove records by the cluster defaults if it ignored this broker's own values. Make these the cluster defaults");
     addFailure(
         Stream.of(ConfigResource.CLUSTER_DEFAULT, brokerResource)
             .flatMap(resource -> findUnsafeValues(snapshot.configs().get(resource))),

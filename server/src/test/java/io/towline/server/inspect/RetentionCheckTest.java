@@ -31,6 +31,7 @@ class RetentionCheckTest {
           log.cleanup.policy=delete | log.cleanup.policy=
           log.cleaner.delete.retention.ms=5 | log.cleaner.delete.retention.ms=6
           log.cleaner.min.compaction.lag.ms=5 | log.cleaner.min.compaction.lag.ms=6
+          log.cleaner.max.compaction.lag.ms=5 | log.cleaner.max.compaction.lag.ms=6
           log.message.timestamp.type=CreateTime | log.message.timestamp.type=LogAppendTime
           """)
   void refusesAFileUntilItHasTheNamedValue(String fileValue, String dynamicValue) {
@@ -74,7 +75,7 @@ class RetentionCheckTest {
     assertThat(RetentionCheck.listFailures(FILE, MetadataImage.EMPTY, image))
         .singleElement()
         .asString()
-        .contains("by the cluster defaults", "log.retention.ms=6");
+        .endsWith("own values. Make these the cluster defaults: log.retention.ms=6");
   }
 
   @ParameterizedTest
