@@ -8,7 +8,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Suspicions and checks that are still open](open/checks.md)
 - [What each remaining limit needs](open/remaining-limits.md)
 - [Speed targets that are still missed](open/speed-gaps.md)
-- [Targets of release 0.4.0](open/targets.md)
+- [Targets of releases 0.5.0 and 0.4.0](open/targets.md)
 
 ## Design decisions
 
@@ -196,6 +196,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [A zone's loss and return at 1,008 brokers](measurements/zone-loss-at-1008-brokers.md)
 - [A zone's partition, restart and power loss at 1,008 brokers, with transactions](measurements/zone-partition-at-1008-brokers.md)
 - [A rack's restart and a zone's power loss at 1,008 brokers](measurements/rack-restart-at-1008-brokers.md)
+- [Release 0.5.0 beside earlier releases](measurements/release-0.5.0.md)
 - [Where a rebalance's time goes](measurements/where-time-goes.md)
 
 ## Checks and reviews

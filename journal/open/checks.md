@@ -49,10 +49,14 @@ Every other entry of docs/known-issues.md has one. An entry with several variant
 These variants have none:
 
 - [D-661](../bugs/storage/D-661-one-directory-delays-others.md): a file system that blocks the query of its free space holds the threads of DescribeLogDirs, which share groups also use.
+- [M-1372](../bugs/migration/M-1372-checkpoint-misses-later-default.md): the three cases of combined nodes and bootstrap addresses.
 - [R-62](../bugs/replication/R-062-isolated-leader-names-itself.md): the Java admin client, which was seen once, and ACLs that deny the brokers `Describe`.
 
 ## Other gaps
 
+- No test covers four connections between tested parts: a quota's close listener, the compaction worker's permit, the catch-up's bounded client, and a combined node's read of the quorum in `towline checkpoint`. Each ran on real processes.
+- By reading, D-1211 may remain in a topic that no longer compacts, and the repair of many removed segments reads a quadratic number of bytes.
+- `quorum recover --compare` accepts an identical copy of the recovered directory as its comparison.
 - One check [was lost when tests changed](../checks/remaining-fixes-and-removed-tests.md#changed-tests): a bound on the attempts of a listing without duplicates after a restart.
 - A rebalance right after a burst of writes, beside an empty stock broker, needed 7 or 8 plans, with 2 to 3 times the least bytes, in 3 of 3 runs. It was not traced.
 

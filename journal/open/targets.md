@@ -1,11 +1,11 @@
-# Targets of release 0.4.0
+# Targets of releases 0.5.0 and 0.4.0
 
-Each target is met, missed or not measured. A ratio compares with tuned stock 4.4.0. The runs are those [on separate machines](../measurements/release-0.4.0-at-scale.md) and
-[on one](../measurements/release-0.4.0-one-machine.md). The last product change is 51317ace.
+Each target is met, missed or not measured. A ratio compares with tuned stock 4.4.0.
 
-## Targets since that release
+## Release 0.5.0
 
-These replace the rows below that have the same subject. [306 brokers](../measurements/rebalance-at-306-brokers.md) and [1,008](../measurements/zone-loss-at-1008-brokers.md) have the runs, and [speed-gaps.md](speed-gaps.md) the obstacles.
+Its last product change is ecb56711d. These rows replace those of 0.4.0 that have the same subject. [One machine](../measurements/release-0.5.0.md), [306 brokers](../measurements/rebalance-at-306-brokers.md) and [1,008](../measurements/rack-restart-at-1008-brokers.md) have the runs, and [speed-gaps.md](speed-gaps.md) the obstacles.
+A cause K1 to K22 is met if none of its bugs is open; [the known issues](../../docs/known-issues.md) describe the open ones.
 
 | Target | State | Figure | Commit |
 |---|---|---|---|
@@ -13,18 +13,29 @@ These replace the rows below that have the same subject. [306 brokers](../measur
 | Their burst no longer than in 0.3.0 | Missed | 610 against 525 ms; 0.4.0 took 840 | c6f1ce232 |
 | 300 stock brokers: last broker's p99 2x, duration 1x | Not measured | Their pacing is unchanged, and had missed both | |
 | 18 stock brokers: 1x for both | Within the noise, in one cluster | 0.94x and 1.08x | |
-| 1,008 Towline brokers: twice the limit | Missed | 3.3 s, or about 7 times, [in one cluster](../measurements/zone-partition-at-1008-brokers.md) | 05e218de2 |
+| 1,008 Towline brokers: twice the limit | Missed | 3.2 s, or 4.7 times on a slower network and 7 times on another, in one cluster each | a21d97695 |
 | 300 Towline brokers: twice the limit; acknowledged p99 4x; last broker's p99 20x | Missed | 2.3 s; 2.3x; 9.6x, on 306 brokers that shared machines | 0ec22ab35 |
-| A lost zone of 1,008 brokers: no exit, second election or operator, and every record read back | Met in one run | | d9b009703 |
-| Its longest produce latency 5 s; full ISRs in 20 s | Missed | 6.0 s; 89 s | d9b009703 |
+| A lost zone of 1,008 brokers: no exit, second election or operator, and every record read back | Met, apart from the ISRs | About 40 stayed incomplete beside slow machines, as before the failure | a21d97695 |
+| Its longest produce latency 5 s; full ISRs in 20 s | Missed | 9.5 s; 50 s for 98% | a21d97695 |
 | Another broker's failover meanwhile: 2 s | Met by the controller's log | Fenced after 0.4 s | d9b009703 |
-| A rack's restart at 1,008 brokers | Missed | No exit, election or loss, but `safe-to-stop` had not approved it, and transactions waited 12.7 s | 05e218de2 |
+| A rack's restart at 1,008 brokers, as documented | Missed | No exit, election or loss, but `safe-to-stop` had not approved it, and producers waited 6.8 s | a21d97695 |
 | A zone's partition at 1,008 brokers; transactions and groups during a zone's failures | Met in one run, apart from the ISRs | Nothing was lost or repeated. Up to 300 ISRs stayed incomplete beside slow machines, and the produce latencies were lost | 05e218de2 |
 | An hour of load, churn and faults leaves the resources level | Met for the heap and threads | [105 faults](../checks/limits-and-soak.md). Descriptors rose with the segments, deleted topics left strays, and direct memory was not measured | fa8f53d80 |
 | Cluster-wide overload moves no leadership | Missed | None moved under four kinds of load. Large records moved some in 2 of 3 runs, which returned by themselves | fa8f53d80 |
 | Every partition returns after an outage of all brokers | Met | Five outages at 11,000 replicas | fa8f53d80 |
 | 10,000 replicas and 50,000 connections under faults | Met with 12,000 connections | The machine's descriptor limit allowed no more | fa8f53d80 |
 | No reproduction that passed on 0.4.0 fails | Missed | `known/listing-after-pause` fails. In all, 389 of 392 adapted cases pass, without the three of `zones`. The other two are those of M-15 and Q-13 | ddc733716 |
+| K1 | Missed | Its six cases pass. D-560, D-1210, D-1361 and D-1391's wait are open | ecb56711d |
+| K2 | Missed | Its cases pass. R-580 after a reassignment and a fast clock at a start are open, and the fault harness lacks its two faults | ecb56711d |
+| K3 | Missed | Its cases pass. R-600, R-604 and kafkajs's T-33 are open | ecb56711d |
+| K4 | Missed | Its cases pass. Established TLS connections are in no share (N-1350) | ecb56711d |
+| K5 | Missed | Its cases pass. T-540 is open for the state of 0.4.0 | ecb56711d |
+| K6 | Missed | Its cases pass. T-466 is open | ecb56711d |
+| K7 | Missed | Its cases pass. T-21 and a part of T-48 are open | ecb56711d |
+| K8 | Missed | Its cases pass. M-721, M-1371, M-1372 and parts of T-1100 are open | ecb56711d |
+| K9 | Missed | Its cases pass. Listings can have duplicates, and Q-181 is open | ecb56711d |
+| K10 | Met | Its cases pass | ecb56711d |
+| K11 | Met, apart from a test | Its cases pass. The fault harness has no Java client before 3.9 | ecb56711d |
 | K12 | Partly met | Its three cases pass. [Q-740](../bugs/quorum/Q-740-atomic-steps-are-unbounded.md) and [Q-643](../bugs/quorum/Q-643-zone-loss-at-scale.md) are open | ace2b3bf5 |
 | K13 | Met on simulated brokers | Its three cases and the three scale failures pass, once each | 8e4c9db6d |
 | K14 | Met, up to a limit | Its three cases pass. A stored batch above a quarter of the heap stops its own partition ([R-646](../bugs/replication/R-646-large-batch-stops-replication.md)) | dce099dec |
@@ -33,8 +44,21 @@ These replace the rows below that have the same subject. [306 brokers](../measur
 | K17 | Met, apart from two items | Its eight cases pass. R-660 was not reproduced, and the fix of R-9's repeated cancellation was undone | ef2ac0810 |
 | K18 | Met | Its seven cases pass, and 1,000 random topologies get stock's counts | 583c833fa |
 | K19, K20 | Met | Their cases pass, and differential tests compare PEM and JAAS forms with stock | d98febf88 |
-| K21 | Partly met | [T-686](../bugs/transactions/T-686-flink-fills-transactional-ids.md) has no attempt, and a part of N-29 is open | def4f2185 |
+| K21 | Partly met | [T-686](../bugs/transactions/T-686-flink-fills-transactional-ids.md)'s bound is 2.6 times higher but remains, and a part of N-29 is open | b8a2349b6 |
 | K22 | Met | An independent test checked each row in Chromium | 610e95e6f |
+| The three scale failures at 300 brokers, with and without relays | Met on simulated brokers | One run each, directly after a burst | cd8e4f010 |
+| The main job beside 0.4.0 and 0df05e5, three times each | Measured | A burst takes half of 0df05e5's time, with slower probes. The runs beside 0.4.0 were contended | cd8e4f010, a97a2e9f8 |
+| Histories checked against every promise | Met, apart from the gaps that [the check](../checks/promise-check-0.5.0.md) lists | No acknowledged record or change was lost | ecb56711d |
+| Each open bug has an expected-to-fail test | Missed | [Four entries and some variants](checks.md#known-issues-without-an-expected-to-fail-test) have none | |
+| The causes of `RandomFaultTest`'s chance failures are removed | Missed | [C-1170](../bugs/testing/C-1170-documented-refusal-fails-run.md) | |
+| The documents agree with each other and the code | Met | [Contradictions](../checks/contradictions.md) | |
+| The fixture frames match; data of every release opens; a rolling upgrade from 0.4.0; a rollback to stock | Met | In CI, with the five formats of 0.4.0 that had no example | ecb56711d |
+| The release is named, and its data archived | Met | Three [changes of stored values](../checks/release-0.5.0.md) have no example | ecb56711d |
+| The tarball runs the demo outside the checkout | TARBALL | ecb56711d |
+
+# Release 0.4.0
+
+The runs are those [on separate machines](../measurements/release-0.4.0-at-scale.md) and [on one](../measurements/release-0.4.0-one-machine.md). The last product change is 51317ace.
 
 ## Known losses
 

@@ -7,3 +7,6 @@
   It sees neither a later change, nor a snapshot that stock fetches from the leader. The last is from reading, and was not reproduced.
 - **Attempts:** None was built. A refusal without a quorum would prevent the rollback of a stopped cluster, and would not cover a later change.
 - **Test:** `KnownRollbackConfigBugsTest#refusesARetentionThatOnlyAStoppedQuorumHas`, which is expected to fail.
+- **Variants without a test,** from [a further test](../../checks/retention-check-and-offset-rewrite-fixes.md): the command does not read the quorum on a combined node that is no voter beside a sole voter, or whose only bootstrap address is its own.
+  With one bootstrap address it also skips the later feature levels, without a warning.
+- **Left to try:** read the quorum through the stored controller endpoints, under one condition for both checks.
