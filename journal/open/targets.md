@@ -5,7 +5,7 @@ Each target is met, missed or not measured. A ratio compares with tuned stock 4.
 ## Release 0.5.0
 
 Its last product change is ecb56711d. These rows replace those of 0.4.0 that have the same subject. [One machine](../measurements/release-0.5.0.md), [306 brokers](../measurements/rebalance-at-306-brokers.md) and [1,008](../measurements/rack-restart-at-1008-brokers.md) have the runs, and [speed-gaps.md](speed-gaps.md) the obstacles.
-A cause K1 to K22 is met if none of its bugs is open; [the known issues](../../docs/known-issues.md) describe the open ones.
+[The known issues](../../docs/known-issues.md) describe the bugs that remain of the causes K1 to K22.
 
 | Target | State | Figure | Commit |
 |---|---|---|---|
@@ -36,15 +36,15 @@ A cause K1 to K22 is met if none of its bugs is open; [the known issues](../../d
 | K9 | Missed | Its cases pass. Listings can have duplicates, and Q-181 is open | ecb56711d |
 | K10 | Met | Its cases pass | ecb56711d |
 | K11 | Met, apart from a test | Its cases pass. The fault harness has no Java client before 3.9 | ecb56711d |
-| K12 | Partly met | Its three cases pass. [Q-740](../bugs/quorum/Q-740-atomic-steps-are-unbounded.md) and [Q-643](../bugs/quorum/Q-643-zone-loss-at-scale.md) are open | ace2b3bf5 |
+| K12 | Missed | Its three cases pass. [Q-740](../bugs/quorum/Q-740-atomic-steps-are-unbounded.md) and [Q-643](../bugs/quorum/Q-643-zone-loss-at-scale.md) are open | ace2b3bf5 |
 | K13 | Met on simulated brokers | Its three cases and the three scale failures pass, once each | 8e4c9db6d |
-| K14 | Met, up to a limit | Its three cases pass. A stored batch above a quarter of the heap stops its own partition ([R-646](../bugs/replication/R-646-large-batch-stops-replication.md)) | dce099dec |
-| K15 | Partly met | Its cases pass. Parts of [R-62](../bugs/replication/R-062-isolated-leader-names-itself.md) and [D-661](../bugs/storage/D-661-one-directory-delays-others.md) are open | 113e445fb |
-| K16 | Partly met | Its cases pass. The fix of [D-152](../bugs/storage/D-152-foreign-writer-fills-volume.md) was undone, and parts of D-650 to D-652 are open | 41db3ef8a |
-| K17 | Met, apart from two items | Its eight cases pass. R-660 was not reproduced, and the fix of R-9's repeated cancellation was undone | ef2ac0810 |
+| K14 | Missed | Its three cases pass. A stored batch above a quarter of the heap stops its own partition ([R-646](../bugs/replication/R-646-large-batch-stops-replication.md)) | dce099dec |
+| K15 | Missed | Its cases pass. Parts of [R-62](../bugs/replication/R-062-isolated-leader-names-itself.md) and [D-661](../bugs/storage/D-661-one-directory-delays-others.md) are open | 113e445fb |
+| K16 | Missed | Its cases pass. The fix of [D-152](../bugs/storage/D-152-foreign-writer-fills-volume.md) was undone, and parts of D-650 to D-652 are open | 41db3ef8a |
+| K17 | Missed | Its eight cases pass. R-660 was not reproduced, and the fix of R-9's repeated cancellation was undone | ef2ac0810 |
 | K18 | Met | Its seven cases pass, and 1,000 random topologies get stock's counts | 583c833fa |
 | K19, K20 | Met | Their cases pass, and differential tests compare PEM and JAAS forms with stock | d98febf88 |
-| K21 | Partly met | [T-686](../bugs/transactions/T-686-flink-fills-transactional-ids.md)'s bound is 2.6 times higher but remains, and a part of N-29 is open | b8a2349b6 |
+| K21 | Missed | [T-686](../bugs/transactions/T-686-flink-fills-transactional-ids.md)'s bound is 2.6 times higher but remains, and a part of N-29 is open | b8a2349b6 |
 | K22 | Met | An independent test checked each row in Chromium | 610e95e6f |
 | The three scale failures at 300 brokers, with and without relays | Met on simulated brokers | One run each, directly after a burst | cd8e4f010 |
 | The main job beside 0.4.0 and 0df05e5, three times each | Measured | A burst takes half of 0df05e5's time, with slower probes. The runs beside 0.4.0 were contended | cd8e4f010, a97a2e9f8 |
@@ -54,7 +54,7 @@ A cause K1 to K22 is met if none of its bugs is open; [the known issues](../../d
 | The documents agree with each other and the code | Met | [Contradictions](../checks/contradictions.md) | |
 | The fixture frames match; data of every release opens; a rolling upgrade from 0.4.0; a rollback to stock | Met | In CI, with the five formats of 0.4.0 that had no example | ecb56711d |
 | The release is named, and its data archived | Met | Three [changes of stored values](../checks/release-0.5.0.md) have no example | ecb56711d |
-| The tarball runs the demo outside the checkout | TARBALL | ecb56711d |
+| The tarball runs the demo outside the checkout | Met | 309,910 records, none lost | ecb56711d |
 
 # Release 0.4.0
 
