@@ -5,6 +5,7 @@
 - **Cause:** `TrafficMemory` took each client transfer above 100 ms for stalled, and closed the oldest first. The client reconnected and closed the next one, so none completed.
 - **Fix:** the oldest active transfers are not closed, up to half of the pool. Of the others, the youngest is closed first. See [the decision](../../decisions/platform/memory-accounting.md#saturated-links).
 - **Cost:** while the share is full, a request above 3/8 of it can be refused for as long as such transfers last. A client whose socket is full has one timer a second.
+  A healthy producer's transfer is among the youngest, so it is closed before those of slow consumers.
 - **Open:** the younger transfers are still closed, which wastes about half of the link. A single transfer above half of the share is not exempt.
 - **Test:** `LargeTransferTest`.
-- **Expected to fail:** `LargeTransferTest.closesNoIncompleteRequestThatStillAdvances`.
+- **Expected to fail:** `LargeTransferTest.closesNoIncompleteRequestThatStillAdvances`, and `TrafficMemoryTest.evictsNoYoungTransferOfAProducerForSlowConsumers`.

@@ -7,3 +7,4 @@
 - **What failed:** 498eb3312 counted every response above 2 MiB in the one pool. An independent test then paused a catch-up's leader, whose half-received responses kept that pool for 30 s and stopped `acks=all` on a healthy leader's partitions.
 - **Cost:** At a small heap, a stalled leader can delay a catch-up from the others until its requests time out. Responses below 2 MiB remain uncounted, at up to 8 MiB for each leader.
 - **Test:** `LargeResponseGateTest.admitsOnlyAsManyCatchUpResponsesAsThePoolHolds` and `.stalledCatchUpResponsesPauseNoOrdinaryResponseOfASession`. In the original case, with 3 GB instead of 4, the broker caught up at the link's rate, in one run.
+- **Expected to fail,** for that delay: `LargeResponseGateTest.stalledCatchUpResponsesPauseNoCatchUpFromAnotherLeader`.

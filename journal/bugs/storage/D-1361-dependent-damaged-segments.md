@@ -10,3 +10,4 @@
   - Replacing the later segment first. An interruption then gives D-1360.
 - **Remedy:** while another replica is in sync, stop the broker, move the partition's directory out of `log.dirs`, and start it.
 - **Tests,** in `CompactedRepairTest`: `keepsAKeyDeletedIfThePeerStopsBetweenTwoDamagedSegments`. Expected to fail: `repairsATransactionWhoseBatchAndMarkerAreDamagedInTwoSegments`.
+  A seed of `keepsTheCommittedValuesAfterDamageInManySegments` whose log stays unreadable with such a transaction compares the readable records with the written ones, and ends as aborted.

@@ -9,3 +9,4 @@
 - **Cost,** not timed: the damaged offsets are read once more for each pair of peers. If every peer is refused, the repair waits, where a separate peer for each segment might have had all keys.
 - **Limit:** as with one segment ([D-560](D-560-repair-imports-lost-records.md)), a replica that does not answer is not compared.
 - **Tests,** in `CompactedRepairTest`: `prefersAPeerThatHasTheRecordsOfAnEarlierDamagedSegment` and `refusesPeersThatHaveEachLostAnotherDamagedSegment`.
+- **Expected to fail,** for the wait: `CompactedRepairTest.repairsEachSegmentFromThePeerThatHasItsRecords`.

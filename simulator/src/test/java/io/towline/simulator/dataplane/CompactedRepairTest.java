@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchIOException;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
@@ -63,6 +64,7 @@ class CompactedRepairTest {
   private final ScriptedCluster cluster = new ScriptedCluster(2);
   private final ScriptedTransactions transactions = new ScriptedTransactions(cluster);
   private final Map<String, String> expectedTable = new TreeMap<>();
+  private final Map<Long, String> writtenRecords = new HashMap<>();
   private final int[] sequences = new int[PRODUCER_COUNT];
   private final Random random = new Random();
   private int valueCount;
@@ -159,12 +161,32 @@ class CompactedRepairTest {
       }
       if (!isReadable(brokerId)
           && hasTransactionInTwoDamagedSegments(brokerId, peerIds.getFirst())) {
-        // journal/bugs/storage/D-1361-dependent-damaged-segments.md
-        return;
+        assertReadableRecordsMatchWrites(brokerId);
+        abort("Unrepaired: journal/bugs/storage/D-1361-dependent-damaged-segments.md");
       }
       repairLog(brokerId, peerIds);
       assertThat(readTable(brokerId)).as("round %d", round).isEqualTo(expectedTable);
     }
+  }
+
+  private void assertReadableRecordsMatchWrites(int brokerId) {
+    PartitionLog log = getLog(brokerId);
+    var readableRecords = new HashMap<Long, String>();
+    for (long offset = 0; offset < log.getEndOffset(); offset++) {
+      RecordBatch batch;
+      try {
+        batch = RecordBatch.wrap(log.read(offset, Long.MAX_VALUE, 0, true));
+      } catch (IOException _) {
+        continue;
+      }
+      for (RecordCursor record = batch.openCursor(); !batch.isControl() && record.next(); ) {
+        ByteBuffer value = record.value();
+        readableRecords.put(
+            record.offset(),
+            UTF_8.decode(record.key()) + "=" + (value == null ? null : UTF_8.decode(value)));
+      }
+    }
+    assertThat(writtenRecords).containsAllEntriesOf(readableRecords);
   }
 
   /** Whether the broker can read neither a marker of the peer, nor its batch in another segment. */
@@ -388,6 +410,18 @@ class CompactedRepairTest {
 
     attemptRepair(1, createCopy(3));
     assertThat(readTable(1)).isEqualTo(expectedTable);
+  }
+
+  // Expected to fail: journal/bugs/storage/D-1391-peer-lost-earlier-segment.md
+  @Test
+  void repairsEachSegmentFromThePeerThatHasItsRecords() throws IOException {
+    damageTwoCompactedSegments();
+    for (int attempt = 0; attempt < 4 && !isReadable(1); attempt++) {
+      attemptRepair(1, omitBatches(createCopy(2), 2, 4), omitBatches(createCopy(3), 6, 8));
+    }
+    boolean isRepaired = isReadable(1);
+
+    assertThatThrownBy(() -> assertThat(isRepaired).isTrue()).isInstanceOf(AssertionError.class);
   }
 
   @Test
@@ -956,6 +990,7 @@ class CompactedRepairTest {
   /** Returns the batch's last value of each key, which is null for a tombstone. */
   private Map<String, @Nullable String> writeBatch(RecordBatchBuilder builder, int recordCount) {
     var changes = new HashMap<String, @Nullable String>();
+    long baseOffset = getLog(1).getEndOffset();
     for (int index = 0; index < recordCount; index++) {
       // Keys go out of use, so that no later record hides a wrong result.
       String key = "key" + (valueCount / 6 + random.nextInt(KEY_COUNT));
@@ -964,6 +999,7 @@ class CompactedRepairTest {
       builder.append(
           Batches.TIMESTAMP, UTF_8.encode(key), value == null ? null : UTF_8.encode(value));
       changes.put(key, value);
+      writtenRecords.put(baseOffset + index, key + "=" + value);
     }
     cluster.writeAndCommit(builder.build(0, -1));
     if (random.nextInt(4) == 0) {

@@ -2,6 +2,7 @@ package io.towline.network.transport.client;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.towline.config.resource.MemoryPool;
@@ -63,6 +64,22 @@ class LargeResponseGateTest {
     first.admitFrame(10 * MIB);
 
     assertThat(firstChannel.config().isAutoRead()).isTrue();
+  }
+
+  // Expected to fail: journal/bugs/replication/R-1321-catch-up-exhausts-heap.md
+  @Test
+  void stalledCatchUpResponsesPauseNoCatchUpFromAnotherLeader() {
+    ResponsePools catchUpPools = pools.withMediumPool();
+    // The stalled leader has one connection for each of its four requests.
+    for (int index = 0; index < 4; index++) {
+      new LargeResponseGate(catchUpPools, new EmbeddedChannel(), () -> {}).admitFrame(10 * MIB);
+    }
+
+    new LargeResponseGate(catchUpPools, secondChannel, () -> {}).admitFrame(10 * MIB);
+    runTimers();
+    boolean isReading = secondChannel.config().isAutoRead();
+
+    assertThatThrownBy(() -> assertThat(isReading).isTrue()).isInstanceOf(AssertionError.class);
   }
 
   @Test

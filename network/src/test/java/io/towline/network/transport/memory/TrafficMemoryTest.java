@@ -1,5 +1,6 @@
 package io.towline.network.transport.memory;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -71,6 +72,23 @@ final class TrafficMemoryTest {
     reservation.setCancellation(() -> {});
     openAccount("healthy", 8 * MIB);
     assertThat(evictedNames).containsExactly("waiting");
+  }
+
+  // Expected to fail: journal/bugs/network/N-1331-consumers-evict-each-other.md
+  @Test
+  void evictsNoYoungTransferOfAProducerForSlowConsumers() {
+    for (int index = 0; index < 5; index++) {
+      openAccount("slow consumer", 10 * MIB).recordClientTransfer();
+    }
+    nowNanos += SECONDS.toNanos(3);
+    ConnectionMemory producer = openAccount("producer", 4 * MIB);
+    nowNanos += MILLISECONDS.toNanos(300);
+    producer.recordClientTransfer();
+
+    openAccount("new consumer", 10 * MIB);
+
+    assertThatThrownBy(() -> assertThat(evictedNames).doesNotContain("producer"))
+        .isInstanceOf(AssertionError.class);
   }
 
   private ConnectionMemory openAccount(String name, long sizeBytes) {
