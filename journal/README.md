@@ -269,6 +269,7 @@ time at which it was written. [docs/](../docs) describes today's product.
 - [Independent test of upgrades, rollbacks and recovery](checks/operations-0.5.0.md)
 - [Independent test of appends without a lease, the response limit and a quota's queue](checks/unleased-append-and-response-limit-fixes.md)
 - [Independent check of tiered storage](checks/tiered-0.4.0.md)
+- [Independent test of the last fixes of 0.5.0](checks/last-fixes-0.5.0.md)
 
 ## Bugs
 
