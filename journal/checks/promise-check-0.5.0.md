@@ -64,3 +64,30 @@ So the stall lasts for `metadata.max.age.ms`, by default 5 minutes. Lower that k
 - One partition of the one-replica run lost 3 `acks=1` records in a cut. It probably had two replicas, because it was added during a reassignment; that was not confirmed.
 - The eviction of aborted ranges in the run with small heaps follows from a calculation, and was not observed in the metrics.
 - Not run: TLS, relays, wrong clocks, damaged or full disks, tiered storage, offset expiry, stock 4.0 or 3.9, a broker's swap from stock to Towline, and more than four brokers.
+
+## Repetition on ecb56711d
+
+An independent test repeated the check once on ecb56711d (build 1afea3, seed 29057), with 22 faults and about 401,000 operations. It relaxed no rule.
+**The all-Towline history passed. Each of the other two failed one rule once, through known behavior of a stock broker.** None lost an acknowledged `acks=all` record, metadata change or committed offset.
+
+| Cluster | Faults | Acknowledged records | Committed transactions | Result |
+|---|---|---|---|---|
+| 3 controllers and 4 brokers | 9: kills, a stop, a pause, cuts, power losses; also 242 delayed requests | 16,728 | 589 | Pass: 141 rules held |
+| 3 controllers, 3 stock brokers | 7: a kill, a stop, a pause, a cut, quorum failovers, a controller's lost disk | 11,661 | 250 | Failed: 1 of 188 listings lacked groups; 114 other rules held |
+| Mixed nodes | 6: a stop, a pause, a cut, quorum failovers, a swap that rolled one broker back | 15,217 | 815 | Failed: 1 of 1,132 retries got another offset from a Towline broker; 114 other rules held |
+
+The counts of records and transactions are those of the main producers. The histories and logs show these causes:
+
+- **The listing.** A stock coordinator was killed and fenced, and its stock successor loaded the missing groups 5.4 s after the fencing. The listing ran in between.
+  The successor had stopped applying metadata: stock waits for the offset deletion of a deleted topic, which timed out twice after 5 s. The guarantee excludes a move from a stock coordinator.
+- **The retry.** A batch had offset 647, which retention deleted. A broker was then rolled back, and stock rebuilt its producer state from the log's start at 802.
+  As the leader, it stored a retry of that batch again at 1321, 29 s after the original. A later Towline leader answered the next retry with that copy's offset.
+  This is [M-40](../bugs/migration/M-040-stock-stores-retry-again.md), with a retention far below `delivery.timeout.ms`. Stock brokers gave 15 more wrong answers to retries, which the checker reports as notes.
+
+Notes of the all-Towline history:
+
+- It lost 6 of 7,515 `acks=1` records: five at the start of a cut, and one that was acknowledged 10 ms before its leader's kill. It lost 9% of the `acks=0` records.
+- 115 of 240 listings had duplicates (T-22). Seven records of producers without idempotence were reordered; the one that was traced was a request delayed by 5 s.
+- A follower kept three strays and logged errors after a cut of 18 s, with a short `delete.retention.ms`. That matches [D-31](../bugs/storage/D-031-false-stray-at-a-filler.md); the strays' keys were not compared.
+
+One lead remains: stock loaded no producer snapshot after the rollback. If `towline checkpoint` wrote one, stock might recognize such a retry. That was not tried.
