@@ -403,6 +403,25 @@ class CompactedRepairTest {
   }
 
   @Test
+  void prefersAPeerThatHasTheRecordsAfterTheFirstDamagedBatch() throws IOException {
+    for (int index = 0; index < 6; index++) {
+      writeValue("key" + index, "value");
+      if (index == 0 || index >= 3) {
+        getLog(1).roll();
+      }
+    }
+    compactLog(2);
+    compactLog(3);
+    flipBits(1, 4, /* isIdentifiable= */ false);
+    flipBits(1, 2, /* isIdentifiable= */ false);
+    assertThat(isReadable(1)).isFalse();
+
+    attemptRepair(1, omitBatches(createCopy(2), 4, 6), createCopy(3));
+
+    assertThat(readTable(1)).isEqualTo(expectedTable);
+  }
+
+  @Test
   void refusesPeersThatHaveEachLostAnotherDamagedSegment() throws IOException {
     damageTwoCompactedSegments();
     attemptRepair(1, omitBatches(createCopy(2), 2, 4), omitBatches(createCopy(3), 6, 8));

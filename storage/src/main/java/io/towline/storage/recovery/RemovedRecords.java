@@ -118,11 +118,6 @@ final class RemovedRecords {
     return dependencies.spansSegments();
   }
 
-  /** Returns whether a damaged range starts below {@code offset}. */
-  boolean hasDamageBefore(long offset) {
-    return !copiedRanges.isEmpty() && copiedRanges.getFirst().startOffset < offset;
-  }
-
   /** Compares the copy with {@code otherCopy} in each damaged range, as far as that is readable. */
   Omission findOmission(RemoteCopy otherCopy) throws UnusableCopyException {
     var copied = new CopyCursor(log, copy);

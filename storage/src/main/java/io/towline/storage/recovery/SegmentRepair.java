@@ -224,18 +224,16 @@ final class SegmentRepair {
   }
 
   /**
-   * The order of {@code candidates} reflects only this segment, but an import also replaces the
-   * earlier damaged ones. It must then rank {@code candidate} by all of them.
+   * The order of {@code candidates} reflects only one damaged batch, but an import replaces all
+   * damaged offsets up to this segment's end. It must rank {@code candidate} by all of them.
    */
   private Omission findOmission(
       Candidate candidate, RemovedRecords removed, List<Candidate> candidates)
       throws UnusableCopyException {
     Omission worst = Omission.NONE;
-    if (removed.hasDamageBefore(segment.getBaseOffset())) {
-      for (Candidate other : candidates) {
-        if (!other.equals(candidate)) {
-          worst = Collections.max(List.of(worst, removed.findOmission(wrapCopy(other))));
-        }
+    for (Candidate other : candidates) {
+      if (!other.equals(candidate)) {
+        worst = Collections.max(List.of(worst, removed.findOmission(wrapCopy(other))));
       }
     }
     return worst;
