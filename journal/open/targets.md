@@ -4,7 +4,7 @@ Each target is met, missed or not measured. A ratio compares with tuned stock 4.
 
 ## Release 0.5.0
 
-Its last product change is ecb56711d. These rows replace those of 0.4.0 that have the same subject. [One machine](../measurements/release-0.5.0.md), [306 brokers](../measurements/rebalance-at-306-brokers.md) and [1,008](../measurements/rack-restart-at-1008-brokers.md) have the runs, and [speed-gaps.md](speed-gaps.md) the obstacles.
+Its last product change is 5dc7c7d6b, which follows ecb56711d and only removes a condition from the repair of segments. These rows replace those of 0.4.0 that have the same subject. [One machine](../measurements/release-0.5.0.md), [306 brokers](../measurements/rebalance-at-306-brokers.md) and [1,008](../measurements/rack-restart-at-1008-brokers.md) have the runs, and [speed-gaps.md](speed-gaps.md) the obstacles.
 [The known issues](../../docs/known-issues.md) describe the bugs that remain of the causes K1 to K22.
 
 | Target | State | Figure | Commit |
@@ -48,7 +48,7 @@ Its last product change is ecb56711d. These rows replace those of 0.4.0 that hav
 | K22 | Met | An independent test checked each row in Chromium | 610e95e6f |
 | The three scale failures at 300 brokers, with and without relays | Met on simulated brokers | One run each, directly after a burst | cd8e4f010 |
 | The main job beside 0.4.0 and 0df05e5, three times each | Measured | A burst takes half of 0df05e5's time, with slower probes. The runs beside 0.4.0 were contended | cd8e4f010, a97a2e9f8 |
-| Histories checked against every promise | Met, apart from the gaps that [the check](../checks/promise-check-0.5.0.md) lists | No acknowledged record or change was lost | ecb56711d |
+| Histories checked against every promise | Met with Towline nodes, apart from the gaps that [the check](../checks/promise-check-0.5.0.md) lists. Missed beside stock brokers | No acknowledged `acks=all` record or change was lost. Stock omitted groups from a listing, and stored a retry twice (M-40) | ecb56711d |
 | Each open bug has an expected-to-fail test | Missed | [Four entries and some variants](checks.md#known-issues-without-an-expected-to-fail-test) have none | |
 | The causes of `RandomFaultTest`'s chance failures are removed | Missed | [C-1170](../bugs/testing/C-1170-documented-refusal-fails-run.md) | |
 | The documents agree with each other and the code | Met | [Contradictions](../checks/contradictions.md) | |
