@@ -25,7 +25,7 @@ Its last product change is 5dc7c7d6b, which follows ecb56711d and only removes a
 | Every partition returns after an outage of all brokers | Met | Five outages at 11,000 replicas | fa8f53d80 |
 | 10,000 replicas and 50,000 connections under faults | Met with 12,000 connections | The machine's descriptor limit allowed no more | fa8f53d80 |
 | No reproduction that passed on 0.4.0 fails | Missed | `known/listing-after-pause` fails. In all, 389 of 392 adapted cases pass, without the three of `zones`. The other two are those of M-15 and Q-13 | ddc733716 |
-| K1 | Missed | Its six cases pass. D-560, D-1210, D-1361 and D-1391's wait are open | ecb56711d |
+| K1 | Missed | Its six cases pass. D-560, D-1210, D-1361, D-1401 and D-1391's wait are open | ecb56711d |
 | K2 | Missed | Its cases pass. R-580 after a reassignment and a fast clock at a start are open, and the fault harness lacks its two faults | ecb56711d |
 | K3 | Missed | Its cases pass. R-600, R-604 and kafkajs's T-33 are open | ecb56711d |
 | K4 | Missed | Its cases pass. Established TLS connections are in no share (N-1350) | ecb56711d |

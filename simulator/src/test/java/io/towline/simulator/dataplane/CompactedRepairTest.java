@@ -443,6 +443,31 @@ class CompactedRepairTest {
     assertThatThrownBy(() -> assertThat(isRepaired).isTrue()).isInstanceOf(AssertionError.class);
   }
 
+  // Expected to fail: journal/bugs/storage/D-1401-lagging-peer-blocks-repair.md
+  @Test
+  void repairsASegmentBesideAPeerWhoseLogEndsInsideIt() throws IOException {
+    for (int index = 0; index < 6; index++) {
+      writeValue("key" + (index == 1 ? 2 : index), "value");
+      if (index == 0 || index >= 3) {
+        getLog(1).roll();
+      }
+    }
+    compactLog(2);
+    flipBits(1, 4, /* isIdentifiable= */ false);
+    flipBits(1, 2, /* isIdentifiable= */ false);
+    assertThat(isReadable(1)).isFalse();
+    var compacted = new ReliableCopy(createCopy(2));
+    RemoteCopy uncompacted = createCopy(3);
+
+    attemptRepair(
+        1, compacted, offset -> offset < 4 ? uncompacted.read(offset) : ByteBuffer.allocate(0));
+    boolean isRepaired = isReadable(1);
+    attemptRepair(1, compacted);
+
+    assertThat(isReadable(1)).as("without the lagging peer").isTrue();
+    assertThatThrownBy(() -> assertThat(isRepaired).isTrue()).isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void logsTheFailureOfASegmentThatHasWaitedForALaterOne() throws IOException {
     damageTwoCompactedSegments();
